@@ -55,4 +55,42 @@ A member now takes any leader to have committed for as long as its pulses came. 
 
 **Test.** `MuteProxySimulationTest.norDoesAWriteWhoseSourceHasLostAVoterSince`. **Cost.** After a cut and a failover, a write is refused though perhaps nothing overtook it.
 
-**Left.** A primary that has restarted since the later write knows nothing of it. And writes that all waited out one outage of their source land in any order.
+## After an outage
+
+Script: `lost/writes-that-waited-for-their-source-land-in-any-order`. Found by the developer, by reading.
+
+**Cause.** Each writer judged by its last reading whether it had been overtaken. Two that came back together both saw no commit, and the first second after an election didn't count at all.
+
+**Fix.** The leader judges, as it gives a commit its place (`CommitOrder`). A commit that was held up carries its age. The readings' extra field and both exceptions for outages are gone.
+To hold young commits back after an outage, so that old ones go first, was rejected: the leader can't know who is yet to come, and every recovery would take longer.
+
+**Test.** `MuteProxySimulationTest.writesThatWaitedOutAnOutageDoNotLandInTheWrongOrder`.
+
+**Cost.** After an outage of a busy source, many writes that waited over 1.75 s get `57P03`, where they went through.
+
+## A write that is slow by itself
+
+Script: `lost/slow-write-behind-a-proxy-lands-late`. Found by the developer, by reading.
+
+**Cause.** A proxy that doesn't watch a waiting client still notices its close when it fails to pass a message on. The gateway sent none unless input waited behind the commit.
+
+**Fix.** It also probes a client that has sent nothing for a second, before its commit and during it.
+
+**Tests.** `PresenceTest.norDoesOneWhoseTransactionWasSlow` and `aSlowCommitIsCancelledWithinTwoSecondsOfItsClientsLastInput`.
+
+**Cost.** A write whose query ran for over a second takes about 250 ms more. That is too little for a client that is over 150 ms from its proxy.
+
+## What no fix can reach
+
+Open: `lost/slow-write-behind-a-proxy-that-never-closes-lands-late`.
+
+Take a proxy that accepts every message and never closes. Through it comes `SELECT pg_sleep(6); UPDATE t SET v = 'old'`, and 3 s later another connection sets `v = 'new'`.
+If the first client has gone, its write must come first or never (P28). If it is waiting, its write must commit (P81). The cluster gets the same bytes at the same times in both cases, and the protocol has no message
+that a waiting client must answer. So it could keep both promises only by putting the slow write first, and making every later one wait. But let the sleep be `pg_advisory_lock(1)`, which the second client holds until it has written. Then no order keeps both.
+
+The same goes for a write that the proxy itself holds up: it looks like one that was just sent.
+
+## Still open
+
+`lost/write-behind-a-proxy-lands-late-after-its-source-restarted`. A voter that has restarted doesn't know when the commits in its log were made. To take them all for recent would refuse every write that waits out a restart,
+which `writesOutlastAnOutageOfTheirSource` forbids. A time in each entry would mend it as far as wall clocks can be trusted. That was not built.

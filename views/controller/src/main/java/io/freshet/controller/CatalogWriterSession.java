@@ -1,5 +1,6 @@
 package io.freshet.controller;
 
+import io.freshet.consensus.client.Admission;
 import io.freshet.consensus.client.WriterLink;
 import io.freshet.consensus.write.Stamp;
 import io.freshet.controller.protocol.CatalogWrites;
@@ -38,10 +39,11 @@ final class CatalogWriterSession implements Link.Listener<CatalogWrites.Change> 
 
     private void proceed() {
         for (CatalogWrites.Change change : List.copyOf(unleased.values())) {
-            if (link.isLeased()) {
+            Admission admission = link.admit(change.stamp(), retry);
+            if (admission == Admission.GRANTED) {
                 unleased.remove(change.stamp().id());
                 log.accept(change);
-            } else if (!link.awaitLease(retry)) {
+            } else if (admission == Admission.REFUSED) {
                 ask(change.inquiry());
             }
         }

@@ -43,7 +43,7 @@ public final class LeaderLink<Q, R> {
         default void onGreeting(String member, long run) {}
 
         /** The leader's clock has been read. Only a {@link LeaderWriter}'s session hears of that. */
-        default void onReading(long leaderNanos, @Nullable Long lastCommitNanos) {}
+        default void onReading(long leaderNanos) {}
     }
 
     private final Env env;
@@ -232,7 +232,7 @@ public final class LeaderLink<Q, R> {
                 case SessionFrame.Leaving _ -> search();
                 case SessionFrame.Reading reading -> {
                     heard();
-                    listener.onReading(reading.nanos(), reading.lastCommitNanos());
+                    listener.onReading(reading.nanos());
                 }
                 case SessionFrame.Data data -> {
                     heard();

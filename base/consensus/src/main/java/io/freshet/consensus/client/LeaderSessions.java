@@ -1,11 +1,10 @@
 package io.freshet.consensus.client;
 
+import io.freshet.consensus.write.Stamp;
 import io.freshet.core.Check;
-import io.freshet.core.ClusterVersion;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.net.Link;
 import io.freshet.runtime.net.Protocol;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,40 +17,19 @@ import org.jspecify.annotations.Nullable;
 public final class LeaderSessions {
     private static final long NOT_LEADING = -1;
 
-    /** After an outage of the group, its writers come back within this time, and none has overtaken another. */
-    private static final long RETURN_NANOS = Duration.ofSeconds(1).toNanos();
-
     private final Env env;
     private final SessionFrame greeting;
     private final Set<Session<?, ?>> sessions = new LinkedHashSet<>();
     private final Map<Long, Session<?, ?>> latestOfWriter = new HashMap<>();
+    private final CommitOrder order;
     private long term = NOT_LEADING;
-    private long awakeNanos;
-
-    /** When it took the lead, or went on after it had been held up itself. */
-    private long resumedNanos;
-
-    /** When another leader was last heard from, and since when it has been without a gap. */
-    private long pulseNanos;
-
-    private long followedNanos;
-
-    private boolean hasCommitted;
-    private long committedNanos;
-
-    /** The last commit that the writers are told of. */
-    private @Nullable Long lastCommitNanos;
 
     /** The sessions of a member that does not lead yet. */
     public LeaderSessions(Env env) {
         this.env = env;
-        this.pulseNanos = env.nanoTime();
-        this.followedNanos = pulseNanos;
+        this.order = new CommitOrder(env.nanoTime());
         this.greeting = new SessionFrame.Greeting(env.random().nextLong());
-        env.every(SessionFrame.HEARTBEAT, () -> {
-            noteAwake();
-            sessions.forEach(Session::beat);
-        });
+        env.every(SessionFrame.HEARTBEAT, () -> sessions.forEach(Session::beat));
     }
 
     /** Hands the sessions of this protocol to the acceptor. */
@@ -70,20 +48,12 @@ public final class LeaderSessions {
     /** The member now leads: welcomes the links that have been waiting. */
     public void open(long leaderTerm) {
         term = leaderTerm;
-        awakeNanos = env.nanoTime();
-        resumedNanos = awakeNanos;
         List.copyOf(sessions).forEach(Session::begin);
     }
 
-    /** Another member leads, and may have committed until now. The first pulses after a gap may have been held up, and show nothing. */
+    /** Another member leads, and may have committed until now. */
     public void notePulse() {
-        long now = env.nanoTime();
-        if (now - pulseNanos >= RETURN_NANOS) {
-            followedNanos = now;
-        } else if (now - followedNanos >= RETURN_NANOS) {
-            lastCommitNanos = now;
-        }
-        pulseNanos = now;
+        order.notePulse(env.nanoTime());
     }
 
     /** Has the clients look out for a successor. A slow member might take long to end their sessions. */
@@ -94,29 +64,8 @@ public final class LeaderSessions {
     /** The member no longer leads: ends every session. */
     public void closeAll() {
         term = NOT_LEADING;
-        if (hasCommitted) {
-            hasCommitted = false;
-            lastCommitNanos = committedNanos;
-        }
         latestOfWriter.clear();
         List.copyOf(sessions).forEach(Session::end);
-    }
-
-    private void noteAwake() {
-        long now = env.nanoTime();
-        if (now - awakeNanos >= RETURN_NANOS) {
-            resumedNanos = now;
-        }
-        awakeNanos = now;
-    }
-
-    private SessionFrame.Reading newReading() {
-        noteAwake();
-        if (hasCommitted
-                && (awakeNanos - resumedNanos >= RETURN_NANOS || committedNanos - resumedNanos < -RETURN_NANOS)) {
-            lastCommitNanos = committedNanos;
-        }
-        return new SessionFrame.Reading(awakeNanos, ClusterVersion.spoken() >= 6 ? lastCommitNanos : null);
     }
 
     private final class Session<Q, R> implements WriterLink<R>, Link.Listener<SessionFrame> {
@@ -152,7 +101,7 @@ public final class LeaderSessions {
             if (identity != null) {
                 // A link that is kept full by big answers gets its readings too, or its commits would lapse.
                 if (++beats % slowness == 0 && (link.isWritable() || quietBeats < slowness)) {
-                    link.send(newReading());
+                    link.send(new SessionFrame.Reading(env.nanoTime()));
                 }
             } else if (listener != null && quietBeats >= slowness && link.isWritable()) {
                 link.send(new SessionFrame.Heartbeat());
@@ -185,7 +134,7 @@ public final class LeaderSessions {
                 other.end();
             }
             latestOfWriter.put(identify.writer(), this);
-            link.send(newReading());
+            link.send(new SessionFrame.Reading(env.nanoTime()));
         }
 
         private SessionFrame.Identify identity() {
@@ -198,18 +147,16 @@ public final class LeaderSessions {
         }
 
         @Override
-        public boolean isLeased() {
-            boolean isHeld = lease.isHeld();
-            if (isHeld) {
-                hasCommitted = true;
-                committedNanos = env.nanoTime();
+        public Admission admit(Stamp stamp, Runnable retry) {
+            Long seenNanos = stamp.seenNanos();
+            if (seenNanos != null && order.hasOvertaken(seenNanos)) {
+                return Admission.REFUSED;
             }
-            return isHeld;
-        }
-
-        @Override
-        public boolean awaitLease(Runnable retry) {
-            return lease.await(retry);
+            if (!lease.isHeld()) {
+                return lease.await(retry) ? Admission.PENDING : Admission.REFUSED;
+            }
+            order.noteCommit(seenNanos == null ? env.nanoTime() : seenNanos);
+            return Admission.GRANTED;
         }
 
         @Override

@@ -1,6 +1,7 @@
 package io.freshet.consensus.client;
 
 import io.freshet.consensus.write.Stamp;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.runtime.Env;
@@ -25,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  *       ahead of whatever is sent later or will never land, wherever its copies are. Only then is 40003 reported.
  *   <li>A lease that has run out is never revived for the commits that were sent under it, since their clients may
  *       have gone unseen, and written again elsewhere. They are taken back.
- *   <li>Nor is a commit sent that has waited as long while this writer was out of touch and others committed. A proxy may
- *       have kept its client's connection open.
+ *   <li>A commit that has waited while this writer was out of touch says for how long, and the leader refuses it if a much
+ *       later one has gone ahead. A proxy may have kept its client's connection open.
  * </ul>
  */
 public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
@@ -235,27 +236,19 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
             link.sendFrame(new SessionFrame.Renew(reading.leaderNanos()));
         }
         while (!unsent.isEmpty() && link.isWritable()) {
-            WriteRequest<Q, R> request = unsent.removeFirst();
-            if (isOvertaken(request)) {
-                fail(request, overtaken());
-            } else {
-                transmit(request);
-            }
+            transmit(unsent.removeFirst());
         }
     }
 
-    private boolean isOvertaken(WriteRequest<Q, R> request) {
-        return request.requester != null
-                && !request.sent
-                && request.commits()
-                && silences.hasOvertaken(request.requester, env.nanoTime());
-    }
-
-    private SqlError overtaken() {
-        return new SqlError(
-                SqlState.CANNOT_CONNECT_NOW,
-                "this gateway was out of touch with " + leader + " while later commits went ahead",
-                "Nothing was committed. It is safe to try again.");
+    /** A reading that was slow to come makes it earlier, which is safe. */
+    private @Nullable Long seenIfHeldUp(WriteRequest<Q, R> request) {
+        Requester client = request.requester;
+        return client != null
+                        && reading != null
+                        && ClusterVersion.spoken() >= 6
+                        && silences.hasHeldUp(client, env.nanoTime())
+                ? reading.leaderNanos() - (reading.receivedNanos() - client.seenNanos())
+                : null;
     }
 
     /** After a pause or a cut, the sockets get another look first: clients may have left meanwhile. */
@@ -280,7 +273,7 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
         }
         request.sent = true;
         request.noteSentTo(tenures.current());
-        link.send(request.message(new Stamp(request.id, unanswered.firstLongKey(), attempt)));
+        link.send(request.message(new Stamp(request.id, unanswered.firstLongKey(), attempt, seenIfHeldUp(request))));
     }
 
     /** The inquiry goes at once, however full the link, so that it is ahead of every later renewal. */
@@ -390,12 +383,11 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
         }
 
         @Override
-        public void onReading(long leaderNanos, @Nullable Long lastCommitNanos) {
+        public void onReading(long leaderNanos) {
             // The clock is read first. Otherwise a pause just after the check would end no silence.
             Reading latest = new Reading(leaderNanos, env.nanoTime());
             boolean endsSilence = reading == null || isStale(reading);
-            Long lastCommit = lastCommitNanos == null ? null : latest.receivedNanos() - (leaderNanos - lastCommitNanos);
-            if (silences.hear(latest.receivedNanos(), lastCommit) && reading != null) {
+            if (silences.hear(latest.receivedNanos()) && reading != null) {
                 awaitNewerReadings();
             }
             reading = latest;

@@ -1,10 +1,8 @@
 package io.freshet.consensus.client;
 
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.runtime.net.Protocol;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 
 /** What travels on a session's link. The client sends nothing before the member's {@link Welcome}. */
 sealed interface SessionFrame {
@@ -31,13 +29,9 @@ sealed interface SessionFrame {
     @Tag(5)
     record Identify(long writer, long session) implements SessionFrame {}
 
-    /**
-     * The leader's monotonic clock, which a writer gets with every beat.
-     *
-     * @param lastCommitNanos when it last let any writer's commit through, or a predecessor may have. Just after an outage, those since then don't count yet.
-     */
+    /** The leader's monotonic clock, which a writer gets with every beat. */
     @Tag(6)
-    record Reading(long nanos, @Since(6) @Nullable Long lastCommitNanos) implements SessionFrame {}
+    record Reading(long nanos) implements SessionFrame {}
 
     /** The writer has had this {@link Reading}, and still wants every commit that it has not taken back. */
     @Tag(7)

@@ -4,14 +4,13 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a writer missed when a pause or a cut last kept it from hearing its leader for a lease's term. A client may have given up
+ * When a pause, a cut or an outage last kept a writer from hearing its leader for a lease's term. A client may have given up
  * meanwhile and written elsewhere, while a proxy kept its connection open. A loop that is merely too busy to listen doesn't count.
  */
 final class Silences {
     private static final long TERM_NANOS = WriteLease.TERM.toNanos();
 
-    /** @param missedNanos when the last commit before its end was */
-    private record Silence(long beganNanos, long endedNanos, long missedNanos) {}
+    private record Silence(long beganNanos, long endedNanos) {}
 
     private final long ticksOfACut;
     private long heardNanos;
@@ -21,7 +20,6 @@ final class Silences {
     /** When the silence began, if readings come again but the writer has yet to go on. */
     private @Nullable Long beganNanos;
 
-    private @Nullable Long lastCommitNanos;
     private @Nullable Silence last;
 
     Silences(long now, Duration tick) {
@@ -43,32 +41,29 @@ final class Silences {
     }
 
     /** Notes a reading, and says whether a silence came before it. */
-    boolean hear(long now, @Nullable Long commitNanos) {
+    boolean hear(long now) {
         boolean followsSilence = now - heardNanos >= TERM_NANOS;
         if (followsSilence && beganNanos == null) {
             beganNanos = heardNanos;
         }
         heardNanos = now;
         unheardTicks = 0;
-        if (commitNanos != null) {
-            lastCommitNanos = commitNanos;
-        }
         return followsSilence;
     }
 
     /** The writer has a current reading, and may send. */
     void end(long now) {
-        if (isFault && beganNanos != null && lastCommitNanos != null && lastCommitNanos - beganNanos > 0) {
-            last = new Silence(beganNanos, now, lastCommitNanos);
+        if (isFault && beganNanos != null) {
+            last = new Silence(beganNanos, now);
         }
         isFault = false;
         beganNanos = null;
     }
 
     /** A transaction that has since run for longer than the silence lasted is slow by itself. Refusing those could starve them. */
-    boolean hasOvertaken(Requester client, long now) {
+    boolean hasHeldUp(Requester client, long now) {
         return last != null
-                && last.missedNanos - client.seenNanos() > TERM_NANOS
+                && last.endedNanos - client.seenNanos() > 0
                 && Math.min(now - client.begunNanos(), now - last.endedNanos) <= last.endedNanos - last.beganNanos;
     }
 }

@@ -1,13 +1,24 @@
 package io.freshet.consensus.write;
 
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names one of a writer's requests, and says what its arrival means.
  *
  * @param answeredBelow the writer will never again ask about a request with a lower id
+ * @param seenNanos if a fault has held the commit up, when its client was last seen, by the leader's clock
  */
-public record Stamp(long id, long answeredBelow, Attempt attempt) {
+public record Stamp(
+        long id,
+        long answeredBelow,
+        Attempt attempt,
+        @Since(6) @Nullable Long seenNanos) {
+    public Stamp(long id, long answeredBelow, Attempt attempt) {
+        this(id, answeredBelow, attempt, null);
+    }
+
     /** Why a request was sent. */
     public enum Attempt {
         /** It commits nothing, so it may run at any time, and any number of times. */

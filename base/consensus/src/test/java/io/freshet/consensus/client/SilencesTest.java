@@ -16,12 +16,12 @@ class SilencesTest {
         for (int i = 0; i < ticks; i++) {
             silences.tick();
         }
-        silences.hear(now, now);
+        silences.hear(now);
         if (isPaused) {
             silences.notePause(0, false);
         }
         silences.end(now);
 
-        assertThat(silences.hasOvertaken(new Requester(0, now), now)).isEqualTo(counts);
+        assertThat(silences.hasHeldUp(new Requester(0, now), now)).isEqualTo(counts);
     }
 }

@@ -1,5 +1,6 @@
 package io.freshet.source.voter;
 
+import io.freshet.consensus.client.Admission;
 import io.freshet.core.SqlError;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
@@ -88,13 +89,13 @@ final class BigCommit {
     }
 
     private void finish() {
-        Clearance.Verdict verdict = committer.clear(submission, () -> {
+        Admission verdict = committer.clear(submission, () -> {
             awaitingLease = false;
             onWorkToDo.run();
         });
-        if (verdict == Clearance.Verdict.PENDING) {
+        if (verdict == Admission.PENDING) {
             awaitingLease = true;
-        } else if (verdict == Clearance.Verdict.REFUSED) {
+        } else if (verdict == Admission.REFUSED) {
             discard();
             onEnded.run();
         } else if (proposed > 0) {

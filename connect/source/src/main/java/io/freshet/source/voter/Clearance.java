@@ -1,5 +1,6 @@
 package io.freshet.source.voter;
 
+import io.freshet.consensus.client.Admission;
 import io.freshet.consensus.write.Fate;
 import io.freshet.consensus.write.Fates;
 import io.freshet.consensus.write.Stamp;
@@ -16,15 +17,6 @@ import java.util.function.Consumer;
  * have been told that the transaction is aborted.
  */
 final class Clearance {
-    enum Verdict {
-        /** Give it its place in this turn of the loop. */
-        GRANTED,
-        /** Ask again when called back. */
-        PENDING,
-        /** It has been answered. */
-        REFUSED
-    }
-
     private final Database database;
     private final Proposer proposer;
     private final Runnable onDecided;
@@ -38,23 +30,20 @@ final class Clearance {
         this.onDecided = onDecided;
     }
 
-    Verdict check(Submission submission, Runnable retry) {
+    Admission check(Submission submission, Runnable retry) {
         if (submission.run().stamp().attempt() == Stamp.Attempt.HARMLESS) {
-            return Verdict.GRANTED;
+            return Admission.GRANTED;
         }
         TransactionId known = submission.run().known();
         if (known != null && (isDeciding(submission) || fates().isBarred(known))) {
             submission.fail(List.of(), Fates.BARRED);
-            return Verdict.REFUSED;
+            return Admission.REFUSED;
         }
-        if (submission.session().link().isLeased()) {
-            return Verdict.GRANTED;
+        Admission admission = submission.session().link().admit(submission.run().stamp(), retry);
+        if (admission == Admission.REFUSED) {
+            submission.refuse();
         }
-        if (submission.session().link().awaitLease(retry)) {
-            return Verdict.PENDING;
-        }
-        submission.refuse();
-        return Verdict.REFUSED;
+        return admission;
     }
 
     /** Whether an entry about the transaction is on its way, so that its receipt can't be looked for yet. */

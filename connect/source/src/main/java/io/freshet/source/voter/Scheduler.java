@@ -1,5 +1,6 @@
 package io.freshet.source.voter;
 
+import io.freshet.consensus.client.Admission;
 import io.freshet.consensus.client.LeaderWriter;
 import io.freshet.consensus.write.Fate;
 import io.freshet.consensus.write.Stamp;
@@ -310,9 +311,9 @@ final class Scheduler {
     }
 
     private void commitAtOnce(Submission submission, Job job) {
-        Clearance.Verdict verdict = committer.clear(submission, retryParked);
-        if (verdict == Clearance.Verdict.PENDING
-                || (verdict == Clearance.Verdict.GRANTED && !committer.commit(submission, job, lane))) {
+        Admission verdict = committer.clear(submission, retryParked);
+        if (verdict == Admission.PENDING
+                || (verdict == Admission.GRANTED && !committer.commit(submission, job, lane))) {
             parked.add(submission);
         }
     }

@@ -19,6 +19,11 @@ record ClientLine(Inbox inbox) implements Presence.Line {
     }
 
     @Override
+    public long seenNanos() {
+        return inbox.seenNanos();
+    }
+
+    @Override
     public void probe() {
         Channel channel = inbox.channel;
         // A client that closes with data unread resets the connection by itself.

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A proxy acknowledges those for a client that has gone, and closes only once it has failed to pass one on. So after a gap in
  * them, a commit also gives it the time for that, or to deliver all that it has and the close behind it.
+ *
+ * <p>Some proxies don't watch a client that awaits an answer, and notice its close only then. So a slow transaction's commit is probed too.
  */
 final class Presence implements CommitGuard {
     private static final Duration PROBE_PERIOD = Duration.ofMillis(50);
@@ -31,12 +33,21 @@ final class Presence implements CommitGuard {
     /** A proxy that has input stored delivers it faster than this, so a backlog that stays smaller is all that there is. */
     static final long RELAY_NANOS_PER_BYTE = 1000;
 
+    /** A client that was seen since then can't have been gone for 2 s. */
+    private static final long SLOW_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** Enough for a proxy to try three probes on a client that is near. */
+    private static final long SLOW_RELAY_NANOS = Duration.ofMillis(200).toNanos();
+
     /** The connection to the client. */
     interface Line {
         boolean mayHideAClose();
 
         /** How much input waits. If no more is being read, that counts as endless. */
         long backlogBytes();
+
+        /** The client had not gone before this. */
+        long seenNanos();
 
         void probe();
 
@@ -49,6 +60,7 @@ final class Presence implements CommitGuard {
     private final Line line;
     private boolean committing;
     private boolean watching;
+    private boolean awaitsSlowness;
     private long probedAt;
 
     /** Whether the probes had a gap, and none has been answered since. */
@@ -76,7 +88,11 @@ final class Presence implements CommitGuard {
 
     /** Whether a commit may start with no probe. */
     boolean isEvident() {
-        return !line.mayHideAClose();
+        return !line.mayHideAClose() && untilSlowNanos() > 0;
+    }
+
+    private long untilSlowNanos() {
+        return SLOW_NANOS - (env.nanoTime() - line.seenNanos());
     }
 
     void setCommitting(boolean isCommitting) {
@@ -91,11 +107,20 @@ final class Presence implements CommitGuard {
 
     /** Call it when input has arrived. A commit that is under way is cancelled if the client turns out to have gone. */
     void watch() {
-        if (committing && !watching && line.mayHideAClose()) {
+        if (!committing || watching) {
+            return;
+        }
+        if (!isEvident()) {
             watching = true;
             probeIfDue();
             env.schedule(PROBE_PERIOD, () -> {
                 watching = false;
+                watch();
+            });
+        } else if (!awaitsSlowness) {
+            awaitsSlowness = true;
+            env.schedule(Duration.ofNanos(Math.max(0, untilSlowNanos())), () -> {
+                awaitsSlowness = false;
                 watch();
             });
         }
@@ -111,7 +136,8 @@ final class Presence implements CommitGuard {
 
     private boolean awaitsRelay() {
         long backlog = Math.min(line.backlogBytes(), LONGEST_RELAY_NANOS / RELAY_NANOS_PER_BYTE);
-        if (resumedAt != null && polledAt - resumedAt >= backlog * RELAY_NANOS_PER_BYTE) {
+        long relay = Math.max(backlog * RELAY_NANOS_PER_BYTE, untilSlowNanos() > 0 ? 0 : SLOW_RELAY_NANOS);
+        if (resumedAt != null && polledAt - resumedAt >= relay) {
             resumedAt = null;
         }
         return resumedAt != null;

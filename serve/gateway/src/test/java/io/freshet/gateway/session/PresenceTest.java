@@ -11,6 +11,7 @@ import io.freshet.sim.SimClusters;
 import io.freshet.sim.Simulation;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -20,6 +21,8 @@ class PresenceTest {
     private final Env env = sim.tool("gateway");
     private final Job job = new Job(env);
     private boolean closed;
+    private boolean hasBacklog = true;
+    private final long startNanos = env.nanoTime();
     private int commits;
 
     @ParameterizedTest
@@ -57,6 +60,26 @@ class PresenceTest {
         commit(new Presence(env, new Proxy(Duration.ofMillis(roundTripMillis))));
         sim.runFor(Duration.ofSeconds(20));
         assertThat(commits).isZero();
+    }
+
+    @Test
+    void norDoesOneWhoseTransactionWasSlow() {
+        hasBacklog = false;
+        closed = true;
+        sim.runFor(Duration.ofSeconds(2));
+        commit(new Presence(env, new Distant(Duration.ofMillis(2))));
+        sim.runFor(Duration.ofSeconds(20));
+
+        assertThat(commits).isZero();
+    }
+
+    @Test
+    void aSlowCommitIsCancelledWithinTwoSecondsOfItsClientsLastInput() {
+        hasBacklog = false;
+        var commit = new Presence(env, new Proxy(Duration.ofMillis(70))).pass(job, job::newWait);
+        sim.runFor(Duration.ofSeconds(2));
+
+        assertThat(commit).isCompletedExceptionally();
     }
 
     private void commit(Presence presence) {
@@ -100,7 +123,12 @@ class PresenceTest {
 
         @Override
         public boolean mayHideAClose() {
-            return true;
+            return hasBacklog;
+        }
+
+        @Override
+        public long seenNanos() {
+            return hasBacklog ? env.nanoTime() : startNanos;
         }
 
         @Override

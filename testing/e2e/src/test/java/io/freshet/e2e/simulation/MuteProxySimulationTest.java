@@ -93,6 +93,22 @@ class MuteProxySimulationTest {
     }
 
     @Test
+    void writesThatWaitedOutAnOutageDoNotLandInTheWrongOrder() {
+        List<String> voters = List.of("a-1", "a-2", "a-3");
+        succeed(proxy, OLD);
+        voters.forEach(voter -> sim.node(voter).kill());
+        sim.runFor(ofSeconds(1));
+        proxy.query(OLD, answers::add);
+        sim.runFor(ofSeconds(3));
+        sim.node("gateway-2").pause();
+        voters.forEach(voter -> sim.node(voter).restart());
+        succeed(one, "UPDATE a.kept SET v = 'new'");
+
+        assertThat(release().state()).isEqualTo("57P03");
+        assertThat(succeed(one, "SELECT v FROM a.kept")).isEqualTo("new");
+    }
+
+    @Test
     void writesOutlastAStallOfTheWholeMachine() {
         List<String> nodes = List.of("a-1", "a-2", "a-3", "gateway-1", "gateway-2");
         succeed(proxy, OLD);
