@@ -51,6 +51,14 @@ public final class Replacements {
     /** The detail of a conflict that lasts for as long as a new definition fills. */
     public static final String AFTER_THE_SWITCH = "Run it again once the replacement has ended.";
 
+    /** The refusal of a change that would disturb a switch which is closing. It may be made once that has ended. */
+    public static final SqlError BEING_REPLACED = new SqlError(
+            SqlState.SERIALIZATION_FAILURE, "could not serialize access because a view is being replaced just now");
+
+    /** How prepared requests end if another transaction commits first in their switch. They may be made again. */
+    public static final SqlError OUTRUN =
+            CatalogEdit.changedMeanwhile("a view in the same switch").error();
+
     /** Far more than can end while a gateway waits to hear of one, or repeats its request. */
     private static final int KEPT_ENDINGS = 256;
 
@@ -213,7 +221,7 @@ public final class Replacements {
     /** Fails with 40001 while a committed transaction's views have yet to take on this edition of a plain view or function. */
     public void requireSwitchedTo(long edition) {
         if (committed().stream().anyMatch(view -> view.words().editions().contains(edition))) {
-            throw beingReplaced();
+            throw BEING_REPLACED.toException();
         }
     }
 
@@ -415,9 +423,7 @@ public final class Replacements {
                 .filter(Request::precedesCommit)
                 .toList();
         if (!rivals.isEmpty()) {
-            rivals.forEach(rival -> end(
-                    request -> request.batch == rival.batch,
-                    CatalogEdit.changedMeanwhile("a view in the same switch").error()));
+            rivals.forEach(rival -> end(request -> request.batch == rival.batch, OUTRUN));
             settle(batch);
         }
         switchesOf(own).forEach(members -> members.forEach(draft -> closing.add(draft.id())));
@@ -430,7 +436,7 @@ public final class Replacements {
     private void overtake(ViewDef view, String fate) {
         requestFor(view).ifPresent(own -> {
             if (own.stage == Stage.COMMITTED) {
-                throw beingReplaced();
+                throw BEING_REPLACED.toException();
             }
             end(
                     request -> request.view.relation() == view.relation()
@@ -575,7 +581,7 @@ public final class Replacements {
                         .anyMatch(request ->
                                 draftOf(request.view).filter(this::isClosing).isPresent());
         if (disturbed) {
-            throw beingReplaced();
+            throw BEING_REPLACED.toException();
         }
         if (!frozen.isEmpty()) {
             switches().stream()
@@ -606,11 +612,6 @@ public final class Replacements {
             root = parent;
         }
         return root;
-    }
-
-    private static SqlException beingReplaced() {
-        return new SqlException(
-                SqlState.SERIALIZATION_FAILURE, "could not serialize access because a view is being replaced just now");
     }
 
     private Stream<Request> requestsOf(List<ViewDef> members) {

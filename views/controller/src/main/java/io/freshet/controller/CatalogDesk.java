@@ -5,6 +5,7 @@ import io.freshet.consensus.write.Stamp;
 import io.freshet.controller.ControllerState.Command;
 import io.freshet.controller.ControllerState.Effect;
 import io.freshet.controller.protocol.CatalogWrites;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
@@ -64,10 +65,16 @@ final class CatalogDesk {
                 effect -> answer.accept(replyTo(change.stamp().id(), effect)));
     }
 
-    /** A replacement that commits beside anything else must never be given up, or shown later than the rest. */
+    /**
+     * A replacement that commits beside anything else must never be given up, or shown later than the rest. Before version 6 nothing is
+     * filled ahead, so the users of a plain view or function still follow it once they are filled. Gateways renew any that are given up.
+     */
     private static CatalogWrites.Change whole(CatalogWrites.Change change) {
         List<CatalogChange> changes = new ArrayList<>(change.changes());
-        if (!CatalogChange.onlyReplace(changes)
+        List<CatalogChange> binding = changes.stream()
+                .filter(each -> ClusterVersion.spoken() >= 6 || !(each instanceof CatalogChange.DefineInlined))
+                .toList();
+        if (!CatalogChange.onlyReplace(binding)
                 && changes.stream().anyMatch(CatalogChange.ReplaceView.class::isInstance)) {
             changes.add(new CatalogChange.SwitchAtOnce());
         }

@@ -245,7 +245,7 @@ public final class Definitions {
 
     /** Does all that must come before the commits, and can still be taken back. */
     CompletableFuture<Done> prepare(Job job, SourceWork sources, JointWrites written) {
-        if (catalog().tables().stream().anyMatch(TableDef::awaitsKey)) {
+        if (visible.tables().stream().anyMatch(TableDef::awaitsKey)) {
             throw TableDef.withoutKey();
         }
         if (hasBorrowed) {
@@ -253,15 +253,25 @@ public final class Definitions {
         }
         boolean isJoint = !written.tables().isEmpty();
         return sources.settle(job)
+                .thenCompose(_ -> awaitTurn(job))
                 .thenCompose(_ -> landInputs(job))
-                .thenCompose(_ -> isJoint || !CatalogChange.onlyReplace(changes)
-                        ? prepared.fill(job, replaced.requests(), visible)
-                        : Futures.done())
+                .thenCompose(_ -> isJoint || !CatalogChange.onlyReplace(changes) ? fillAhead(job) : Futures.done())
                 // Only the controller can lift a fence, so none goes up on a table in use while it is away.
                 .thenCompose(_ -> isJoint
                         ? job.await(cluster.controller().refreshCatalog()).thenApply(_ -> Done.DONE)
                         : Futures.done())
                 .thenCompose(_ -> fence(job, sources, written));
+    }
+
+    /** Gives {@link #catalog} once no other transaction's switch is in the way. */
+    CompletableFuture<Catalog> awaitTurn(Job job) {
+        return ClosingSwitches.outlast(cluster, job, () -> CompletableFuture.completedFuture(catalog()));
+    }
+
+    private CompletableFuture<Done> fillAhead(Job job) {
+        return Futures.repeat(() -> prepared.fill(job, replaced.requests(), visible)
+                .thenCompose(_ -> awaitTurn(job))
+                .thenApply(_ -> prepared.wereOutrun()));
     }
 
     /** Workers don't wait at a fence, so a new definition could show a transaction's new tables without its held rows. */
@@ -334,7 +344,7 @@ public final class Definitions {
         if (changes.stream().filter(CatalogChange.ReplaceView.class::isInstance).count() > 1) {
             guarded.add(new CatalogChange.ReplaceAllOrNone());
         }
-        return Futures.attempt(() -> changeCatalog(cluster, job, guarded, id, unreached::addAll))
+        return ClosingSwitches.outlast(cluster, job, () -> changeCatalog(cluster, job, guarded, id, unreached::addAll))
                 .exceptionallyCompose(failure -> (Futures.hasState(failure, SqlState.STATEMENT_COMPLETION_UNKNOWN)
                                 ? Futures.done()
                                 : undo(job))

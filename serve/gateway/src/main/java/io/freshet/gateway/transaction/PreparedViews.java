@@ -20,6 +20,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has new definitions filled before their transaction commits, if that does more than replace views. The commit switches to them
@@ -37,6 +38,7 @@ final class PreparedViews {
 
     /** Waits until those of the definitions are current that need nothing else of their transaction, which leaves the catalog {@code after}. */
     CompletableFuture<Done> fill(Job job, Collection<ViewDef> definitions, Catalog after) {
+        forget();
         Catalog committed = cluster.catalog();
         List<ViewDef> possible = definitions.stream()
                 .filter(view -> canRunIn(committed, view))
@@ -49,7 +51,7 @@ final class PreparedViews {
             return Futures.done();
         }
         requests = possible;
-        return Definitions.changeCatalog(cluster, job, changes, null)
+        return ClosingSwitches.outlast(cluster, job, () -> Definitions.changeCatalog(cluster, job, changes, null))
                 .exceptionally(failure -> {
                     job.checkpoint();
                     throw Futures.hasState(failure, SqlState.STATEMENT_COMPLETION_UNKNOWN)
@@ -60,6 +62,19 @@ final class PreparedViews {
                 })
                 .thenCompose(_ -> Futures.repeat(
                         () -> areCurrent() ? Futures.stop() : Futures.againAfter(job.sleep(POLL_PERIOD))));
+    }
+
+    /** Whether they have been given up, since another transaction committed first in their switch. */
+    boolean wereOutrun() {
+        return !requests.isEmpty()
+                && Replacements.OUTRUN.equals(failure(cluster.catalog().replacements()));
+    }
+
+    private @Nullable SqlError failure(Replacements replacements) {
+        return replacements
+                .ending(requests.getFirst().id())
+                .map(Replacements.Ending::error)
+                .orElse(null);
     }
 
     /** The commit has taken the drafts over. */
@@ -119,8 +134,8 @@ final class PreparedViews {
     private boolean areCurrent() {
         Replacements replacements = cluster.catalog().replacements();
         long id = requests.getFirst().id();
-        SqlError error = replacements.ending(id).map(Replacements.Ending::error).orElse(null);
-        if (error != null) {
+        SqlError error = failure(replacements);
+        if (error != null && !error.equals(Replacements.OUTRUN)) {
             if (error.state() == SqlState.SERIALIZATION_FAILURE && hasRival(replacements)) {
                 return false;
             }

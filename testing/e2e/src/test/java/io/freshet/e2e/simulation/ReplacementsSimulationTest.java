@@ -10,6 +10,7 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.Simulation;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -82,6 +83,27 @@ class ReplacementsSimulationTest {
 
         assertThat(await(commit).state()).isNull();
         assertThat(succeed(two, "TABLE taxes")).isEqualTo("20");
+    }
+
+    @Test
+    void replacementsOfTwoPlainViewsUnderOneReportTakeTurns() {
+        String define = "CREATE OR REPLACE VIEW %s AS SELECT amount * %d AS n FROM a.item";
+        for (String name : List.of("north", "south")) {
+            succeed(one, define.formatted(name, 1) + "; CREATE MATERIALIZED VIEW kept_" + name + " AS TABLE " + name);
+        }
+        succeed(one, "CREATE MATERIALIZED VIEW report AS SELECT x.n + y.n FROM kept_north x, kept_south y");
+
+        for (int factor = 2; factor < 8; factor++) {
+            succeed(one, "BEGIN; " + define.formatted("north", factor));
+            succeed(two, "BEGIN; " + define.formatted("south", factor));
+            List<SqlClient.Answer> first = new ArrayList<>();
+            one.query("COMMIT", first::add);
+            sim.runFor(Duration.ofMillis(40L * (factor - 2)));
+            succeed(two, "COMMIT");
+
+            assertThat(await(first).state()).isNull();
+            assertThat(succeed(one, "TABLE report")).isEqualTo("" + 200 * factor);
+        }
     }
 
     @Test
@@ -338,11 +360,12 @@ class ReplacementsSimulationTest {
     void aMigrationThatSwitchesAtOnceLeavesOutOneThatHasNotCommitted() {
         succeed(two, "BEGIN; " + NEGATE_TOTAL + "; CREATE SCHEMA m");
         holdFills();
-        List<SqlClient.Answer> preparing = send(two, "COMMIT");
+        List<SqlClient.Answer> preparing = send(two, "SET statement_timeout = 4000; COMMIT");
         succeed(one, "ALTER TABLE a.item ADD n int DEFAULT 3; " + DOUBLE_ITEMS.replace("2", "n"));
+        assertThat(preparing).isEmpty();
+        assertThat(await(preparing).state()).isEqualTo("57014");
         sim.network().heal();
 
-        assertThat(await(preparing).state()).isEqualTo("40001");
         assertThat(succeed(one, "TABLE total")).isEqualTo("300");
         assertThat(succeed(one, SCHEMAS)).isEqualTo("0");
     }

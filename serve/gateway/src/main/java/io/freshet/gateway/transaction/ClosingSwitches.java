@@ -1,0 +1,33 @@
+package io.freshet.gateway.transaction;
+
+import io.freshet.core.SqlState;
+import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.cluster.Cluster;
+import io.freshet.plan.Replacements;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Has a commit wait for another transaction's switch that is in its way. That can't be given up, and waits for no transaction. */
+final class ClosingSwitches {
+    private static final Duration POLL_PERIOD = Duration.ofMillis(20);
+
+    private ClosingSwitches() {}
+
+    /** Takes a step, which must have no effect if it is refused for that reason. */
+    static <T> CompletableFuture<T> outlast(Cluster cluster, Job job, Supplier<CompletableFuture<T>> step) {
+        long version = cluster.catalog().version();
+        return Futures.attempt(step)
+                .exceptionallyCompose(failure -> Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE)
+                                && Futures.toError(failure).equals(Replacements.BEING_REPLACED)
+                        ? awaitChange(cluster, job, version).thenCompose(_ -> outlast(cluster, job, step))
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private static CompletableFuture<Done> awaitChange(Cluster cluster, Job job, long version) {
+        return Futures.repeat(
+                () -> job.sleep(POLL_PERIOD).thenApply(_ -> cluster.catalog().version() == version));
+    }
+}
