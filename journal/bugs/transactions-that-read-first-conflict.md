@@ -17,7 +17,9 @@ The first fix also took a conflict with DDL for an outdated answer, which failed
 
 **Cost.** Two reads of a plain block can now see different states, as the manual says and as in PostgreSQL. They used to agree or fail.
 
-**Open** (`repeatable-block-that-only-reads-conflicts`). Above `READ COMMITTED` the second read still gives `40001`, where PostgreSQL answers from its snapshot. The manual promises the primary's present state there, which can't also repeat the first read.
+## Above `READ COMMITTED`
+
+Script: `repeatable-block-that-only-reads-conflicts`. There the second read still gave `40001`, where PostgreSQL answers from its snapshot. The manual promises the primary's present state there, which can't also repeat the first read.
 
 The developer tried two changes on real processes. A block read row 1, another client set rows 1 and 3 from 0 to 1, and the block read rows 2, 1 and 3. Both changes answer for row 2, which is all that the script asks. Neither was kept.
 
@@ -26,5 +28,11 @@ The developer tried two changes on real processes. A block read row 1, another c
 | Read on at the primary, as under `READ COMMITTED` | 1 | 1 | The read is not repeatable, which is a wrong answer. |
 | Read tables at the block's moment, as views are | 0 | 0 | These are PostgreSQL's answers, but P25 says that a read of a table holds every commit acknowledged before it. Such reads would also need the controller and a replica. |
 
-No answer for row 1 or row 3 keeps both promises, so while P25 covers these blocks, `40001` is the only right outcome there. Row 2 could be answered, by showing from the log that it has not changed since the block's last good read.
-That was not built: the primary doesn't tell a read's position, and it would mend only reads of rows that nobody has changed.
+No answer for row 1 or row 3 keeps both promises, so while P25 covers these blocks, `40001` is the only right outcome there.
+
+**Fix.** Row 2 is answered. The block asks for the source's head before its first read. Once an answer has changed it reads alone, and the log must show no change of those rows since that head.
+Whatever needs the earlier answers to hold still gives `40001`: a write to that source, or a read of a view or another source.
+
+**Test.** `MixedReadsSimulationTest.aBlockWhoseAnswersHaveChangedReadsOnlyRowsThatHaveNot`.
+
+**Cost.** One more round trip for each source that such a block reads, and about four for each read after a change. One that goes on to write gets its conflict later.

@@ -42,15 +42,44 @@ record Sequence(Relation table, Relation.Column key, String name) {
     }
 
     static void define() {
-        Listings.define(
+        list(
                 "pg_sequence",
+                (_, each, row) -> row.set("seqrelid", each.oid())
+                        .set("seqtypid", each.key.typeOid())
+                        .setEach(1, "seqstart", "seqincrement", "seqmin", "seqcache")
+                        .set("seqmax", each.last()));
+        // As for a role that may not read it, the last value is NULL.
+        list(
+                "pg_sequences",
+                (image, each, row) -> row.set("schemaname", each.table.schema())
+                        .set("sequencename", each.name)
+                        .set("sequenceowner", image.ownerName(each.table.id()))
+                        .set("data_type", each.key.typeOid())
+                        .setEach(1, "start_value", "min_value", "increment_by", "cache_size")
+                        .set("max_value", each.last())
+                        .set("cycle", false));
+        list(
+                "sequences",
+                (_, each, row) -> row.setName("sequence", each.table.schema(), each.name)
+                        .set("data_type", each.key.type().kind().sqlName())
+                        .set("numeric_precision", Long.bitCount(each.last()) + 1)
+                        .set("numeric_precision_radix", 2)
+                        .set("numeric_scale", 0)
+                        .setEach("1", "start_value", "minimum_value", "increment")
+                        .set("maximum_value", Long.toString(each.last()))
+                        .set("cycle_option", "NO"));
+    }
+
+    private interface Description {
+        void fill(Image image, Sequence sequence, Sheet row);
+    }
+
+    private static void list(String relation, Description description) {
+        Listings.define(
+                relation,
                 (image, sheet) -> image.relations(Relation.TABLE)
                         .flatMap(Sequence::of)
-                        .forEach(each -> sheet.row()
-                                .set("seqrelid", each.oid())
-                                .set("seqtypid", each.key.typeOid())
-                                .setEach(1, "seqstart", "seqincrement", "seqmin", "seqcache")
-                                .set("seqmax", each.last())));
+                        .forEach(each -> description.fill(image, each, sheet.row())));
     }
 
     private long last() {

@@ -284,13 +284,17 @@ public final class Cluster {
 
     /** The source at its head, or nothing if its primary doesn't answer in time. */
     public CompletableFuture<Optional<SourceProbe.Summary>> summary(Job job, String source) {
+        return summary(job, source, HEAD_TIMEOUT);
+    }
+
+    public CompletableFuture<Optional<SourceProbe.Summary>> summary(Job job, String source, Duration timeout) {
         CompletableFuture<Optional<SourceProbe.Summary>> summary = job.newWait();
         catalog()
                 .followed(source)
                 .ifPresentOrElse(
-                        followed -> capture(followed).summarize(HEAD_TIMEOUT, summary::complete),
+                        followed -> capture(followed).summarize(timeout, summary::complete),
                         () -> probes.computeIfAbsent(source, name -> SourceProbe.connect(env, name))
-                                .summarize(HEAD_TIMEOUT, summary::complete));
+                                .summarize(timeout, summary::complete));
         return summary;
     }
 

@@ -5,8 +5,11 @@ import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.plan.Catalog;
+import io.freshet.plan.TableDef;
 import io.freshet.source.Operation;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,19 +24,32 @@ import java.util.function.BiFunction;
  */
 public final class ContestedReads {
     private static final long MAX_BYTES = 1 << 20;
+    private static final int MOST_OF_A_TABLE = 4;
     private static final String DATA_ERROR_CLASS = "22";
 
     private final Set<TableRead> reads = new LinkedHashSet<>();
+    private final Set<TableDef> wholeTables = new HashSet<>();
     private long bytes;
 
+    /** Each try finds only its first busy row, so after a few the whole table stands for them. */
     void add(TableRead read) {
-        if (bytes + read.byteSize() <= MAX_BYTES && reads.add(read)) {
+        TableDef table = read.table();
+        if (wholeTables.contains(table) || reads.contains(read)) {
+            return;
+        }
+        if (bytes + read.byteSize() <= MAX_BYTES
+                && reads.stream().filter(other -> other.table().equals(table)).count() < MOST_OF_A_TABLE) {
+            reads.add(read);
             bytes += read.byteSize();
+        } else {
+            wholeTables.add(table);
+            reads.add(TableRead.ofAllRows(table, new BitSet()));
         }
     }
 
     public void clear() {
         reads.clear();
+        wholeTables.clear();
         bytes = 0;
     }
 

@@ -184,7 +184,7 @@ final class InputReader {
         // The source whose present rows the statement combines with its other inputs.
         String present = lookup != null ? lookup.table().source() : primary;
         if (elsewhere == 0 && (primary == null || primary.equals(present))) {
-            return readAtPrimary(enough).thenCompose(fromPrimary -> openAll(fromPrimary, null));
+            return readRepeatably(enough).thenCompose(fromPrimary -> openAll(fromPrimary, null));
         }
         if (elsewhere == 0) {
             return holdWrittenTable()
@@ -197,6 +197,39 @@ final class InputReader {
             }
             return present == null ? openAll(fromPrimary, null) : openAsItStands(fromPrimary, present);
         });
+    }
+
+    /** Once a repeatable transaction's answers have changed, it may still read the rows that have not. */
+    private CompletableFuture<Map<Input, List<RowBatch>>> readRepeatably(long enough) {
+        String source = primary;
+        MixedReads mixed = source == null ? null : scope.mixedReads();
+        if (source == null || mixed == null || !scope.mayOutdate(source)) {
+            return readAtPrimary(enough);
+        }
+        Long start = mixed.starts.get(source);
+        if (start == null) {
+            return head(source)
+                    .thenCompose(head -> readAtPrimary(enough).thenApply(rows -> {
+                        mixed.starts.put(source, head.position(source));
+                        return rows;
+                    }));
+        }
+        return readAtPrimary(enough)
+                .exceptionallyCompose(
+                        failure -> Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE) && scope.mayOutdate(source)
+                                ? readUnchanged(enough, start, failure)
+                                : CompletableFuture.failedFuture(failure));
+    }
+
+    /** A transaction that will go on to write is better off with its conflict than with a wait for the replicas. */
+    private CompletableFuture<Map<Input, List<RowBatch>>> readUnchanged(long enough, long start, Throwable conflict) {
+        return ReplicaScan.isPrompt(cluster, job, tables.getFirst().scan().table())
+                .thenCompose(isPrompt -> isPrompt
+                        ? readAtPrimary(enough, scope::readOutdated)
+                        : CompletableFuture.failedFuture(conflict))
+                .thenCompose(rows -> agreement
+                        .requireUnchangedSince(tables.stream().map(this::readOf).toList(), start)
+                        .thenApply(_ -> rows));
     }
 
     /** Insisting keeps rows still only once they have been read, and a write's keys are not known before its query has run. */
@@ -392,6 +425,14 @@ final class InputReader {
     }
 
     private CompletableFuture<Map<Input, List<RowBatch>>> readAtPrimary(long enough) {
+        return readAtPrimary(enough, scope::read);
+    }
+
+    private interface PrimaryReader {
+        CompletableFuture<List<List<RowBatch>>> read(Job job, String source, List<Operation> reads);
+    }
+
+    private CompletableFuture<Map<Input, List<RowBatch>>> readAtPrimary(long enough, PrimaryReader reader) {
         if (primary == null) {
             return CompletableFuture.completedFuture(Map.of());
         }
@@ -406,7 +447,7 @@ final class InputReader {
         }
         String source = primary;
         return cluster.reach(job, source, scope.minFrontier())
-                .thenCompose(_ -> scope.read(job, source, reads))
+                .thenCompose(_ -> reader.read(job, source, reads))
                 .thenApply(results -> {
                     Map<Input, List<RowBatch>> rows = new HashMap<>();
                     for (int i = 0; i < own.size(); i++) {

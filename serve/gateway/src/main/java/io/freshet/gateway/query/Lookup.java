@@ -5,8 +5,6 @@ import io.freshet.expr.Comparison;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.Serial;
-import io.freshet.expr.eval.Bindings;
-import io.freshet.expr.eval.Evaluator;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Write;
 import io.freshet.plan.read.KeyLists;
@@ -109,7 +107,7 @@ record Lookup(TableDef table, List<Integer> key, BitSet columns) {
 
     /** The same columns of every row. */
     TableRead ofAllKeys() {
-        return new TableRead(Input.Table.of(table, columns, Exprs.TRUE, Evaluator.compile(Exprs.TRUE)), Bindings.NONE);
+        return TableRead.ofAllRows(table, columns);
     }
 
     private Expr column(int place) {

@@ -39,6 +39,9 @@ public final class MixedReads implements AutoCloseable {
     /** For each built-in source that has been read, its latest read. */
     private final Map<String, TableRead> latest = new TreeMap<>();
 
+    /** By source, where it stood before the first read that only its primary answered. */
+    final Map<String, Long> starts = new TreeMap<>();
+
     private boolean hasUnrepeatable;
 
     private final Claim memory = new Claim();

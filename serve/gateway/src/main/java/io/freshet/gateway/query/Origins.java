@@ -1,5 +1,6 @@
 package io.freshet.gateway.query;
 
+import java.time.Duration;
 import io.freshet.core.Frontier;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
@@ -22,6 +23,9 @@ import java.util.stream.Stream;
 
 /** All that some views and tables are computed from. While none of it changes, what was read of them holds, however old it is. */
 record Origins(Catalog catalog, List<ViewDef> views, List<TableDef> tables) {
+    /** How long a source is waited for, if a new moment would do instead. */
+    private static final Duration PATIENCE = Duration.ofMillis(400);
+
     boolean has(TableDef table) {
         return allTables().anyMatch(each -> each.id() == table.id());
     }
@@ -47,7 +51,7 @@ record Origins(Catalog catalog, List<ViewDef> views, List<TableDef> tables) {
     private static CompletableFuture<Boolean> areQuietSince(
             Cluster cluster, Job job, Frontier frontier, List<TableDef> ofOneSource) {
         String source = ofOneSource.getFirst().source();
-        return cluster.summary(job, source)
+        return (cluster.controller().isConnected() ? cluster.summary(job, source, PATIENCE) : cluster.summary(job, source))
                 .thenApply(summary -> summary.isPresent()
                         && ofOneSource.stream()
                                 .noneMatch(table ->

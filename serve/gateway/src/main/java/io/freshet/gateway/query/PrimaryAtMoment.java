@@ -54,32 +54,38 @@ final class PrimaryAtMoment {
 
     /** The same, if only some of their rows were read. */
     CompletableFuture<Done> check(List<TableRead> reads, Predicate<RowReader> wasRead, Basis others) {
-        if (reads.isEmpty()) {
-            return Futures.done();
-        }
+        return reads.isEmpty()
+                ? Futures.done()
+                : vouch(reads.getFirst()).thenCompose(_ -> compare(reads, wasRead, others));
+    }
+
+    /** Fails with 40001 if the rows that were read have changed since a position, which came before the reads. */
+    CompletableFuture<Done> requireUnchangedSince(List<TableRead> reads, long position) {
+        return compare(reads, _ -> true, Basis.only(position));
+    }
+
+    private CompletableFuture<Done> compare(List<TableRead> reads, Predicate<RowReader> wasRead, Basis others) {
         TableDef table = reads.getFirst().table();
-        return vouch(reads.getFirst())
-                .thenCompose(_ -> cluster.summary(job, table.source()))
-                .thenCompose(summary -> {
-                    SourceProbe.Summary now = summary.orElseThrow(() -> miss(reads, table));
-                    List<TableRead> doubtful = reads.stream()
-                            .filter(each -> now.mayHaveChangedAfter(
-                                    others.position(), each.table().id()))
-                            .toList();
-                    if (doubtful.isEmpty()) {
-                        return Futures.done();
-                    }
-                    Function<TableRead, CompletableFuture<?>> requireUntouched =
-                            read -> isTouched(read.at(others.position()), wasRead, now.head())
-                                    .thenAccept(touched -> {
-                                        if (touched) {
-                                            throw miss(reads, read.table());
-                                        }
-                                    });
-                    return others.stillHolds()
-                            .get()
-                            .thenCompose(holds -> holds ? Futures.done() : Futures.inTurn(doubtful, requireUntouched));
-                });
+        return cluster.summary(job, table.source()).thenCompose(summary -> {
+            SourceProbe.Summary now = summary.orElseThrow(() -> miss(reads, table));
+            List<TableRead> doubtful = reads.stream()
+                    .filter(each -> now.mayHaveChangedAfter(
+                            others.position(), each.table().id()))
+                    .toList();
+            if (doubtful.isEmpty()) {
+                return Futures.done();
+            }
+            Function<TableRead, CompletableFuture<?>> requireUntouched =
+                    read -> isTouched(read.at(others.position()), wasRead, now.head())
+                            .thenAccept(touched -> {
+                                if (touched) {
+                                    throw miss(reads, read.table());
+                                }
+                            });
+            return others.stillHolds()
+                    .get()
+                    .thenCompose(holds -> holds ? Futures.done() : Futures.inTurn(doubtful, requireUntouched));
+        });
     }
 
     private CompletableFuture<?> vouch(TableRead like) {

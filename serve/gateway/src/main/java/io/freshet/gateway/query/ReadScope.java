@@ -65,6 +65,16 @@ public interface ReadScope {
     /** Hears that a read is about to fail with 40001 because its moment lacks this source. */
     default void noteAbsent(String source) {}
 
+    /** Whether it could go on, if only to read, now that its answers from a source have changed. */
+    default boolean mayOutdate(String source) {
+        return false;
+    }
+
+    /** Like {@link #read}, but gives those answers up. From then on it conflicts wherever it would need them to hold. */
+    default CompletableFuture<List<List<RowBatch>>> readOutdated(Job job, String source, List<Operation> reads) {
+        return read(job, source, reads);
+    }
+
     /** Reads at the source's primary, as part of the transaction, and gives the rows of each read, which the job holds. */
     CompletableFuture<List<List<RowBatch>>> read(Job job, String source, List<Operation> reads);
 }

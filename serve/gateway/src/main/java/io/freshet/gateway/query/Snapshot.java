@@ -38,6 +38,7 @@ public final class Snapshot implements AutoCloseable {
     private static final int MOST_LATE_MOMENTS = 5;
 
     private final Cluster cluster;
+    private final Absences absences;
     private final ReadNames names = new ReadNames();
     private @Nullable Pinned pinned;
     private boolean used;
@@ -108,6 +109,7 @@ public final class Snapshot implements AutoCloseable {
 
     public Snapshot(Cluster cluster) {
         this.cluster = cluster;
+        this.absences = new Absences(cluster.env());
         this.waitingSinceNanos = cluster.env().nanoTime();
     }
 
@@ -128,7 +130,8 @@ public final class Snapshot implements AutoCloseable {
                 .thenCompose(fresh -> awaitLagging(job, sources, fresh))
                 .thenCompose(at -> {
                     for (String source : sources) {
-                        if (!at.moment.frontier().has(source) && isWorthWaitingFor(source, atLeast)) {
+                        if (!at.moment.frontier().has(source)
+                                && (isWorthWaitingFor(source, atLeast) || awaitsElection(source, scope))) {
                             close();
                             return job.sleep(RETRY_DELAY)
                                     .thenCompose(_ -> read(job, sources, scope, mayTryAnother, reads));
@@ -238,6 +241,15 @@ public final class Snapshot implements AutoCloseable {
             waitingSinceNanos = cluster.env().nanoTime();
         }
         return cluster.env().nanoTime() - waitingSinceNanos < SOURCE_PATIENCE.toNanos();
+    }
+
+    /** A statement that stands alone never conflicts. It waits out an election at a built-in source, and gives 57P03 for an outage. */
+    private boolean awaitsElection(String source, ReadScope scope) {
+        if (!scope.isAlone() || !cluster.env().config().sources().contains(source)) {
+            return false;
+        }
+        absences.note(source);
+        return true;
     }
 
     private CompletableFuture<Pinned> take(Job job, ReadScope scope) {

@@ -1,13 +1,20 @@
 package io.freshet.gateway.query;
 
+import io.freshet.expr.Exprs;
 import io.freshet.expr.eval.Bindings;
+import io.freshet.expr.eval.Evaluator;
 import io.freshet.plan.TableDef;
 import io.freshet.source.Operation;
+import java.util.BitSet;
 import java.util.List;
 
 /** One execution's read of a table, wherever it is answered. */
 record TableRead(Input.Table input, Bindings bindings) {
     private static final long LEAST_BYTES = 1024;
+
+    static TableRead ofAllRows(TableDef table, BitSet columns) {
+        return new TableRead(Input.Table.of(table, columns, Exprs.TRUE, Evaluator.compile(Exprs.TRUE)), Bindings.NONE);
+    }
 
     TableDef table() {
         return input.scan().table();

@@ -178,6 +178,7 @@ public final class SourceWork {
 
     CompletableFuture<List<Effect>> execute(Job job, String source, List<Operation> operations) {
         Check.that(!queue.hasQueued(), "operations would overtake queued writes");
+        requireCurrent(source);
         for (Operation operation : operations) {
             if (operation instanceof Operation.Read each
                     && read.stream()

@@ -197,6 +197,11 @@ public final class Transaction implements ReadScope {
         return snapshot == null ? cluster.catalog() : snapshot.catalog();
     }
 
+    /** The same, for its commit, which waits rather than conflict with a switch that is closing. */
+    CompletableFuture<Catalog> awaitCatalog(Job job) {
+        return definitions == null ? CompletableFuture.completedFuture(catalog()) : definitions.awaitTurn(job);
+    }
+
     /** The catalog that {@code pg_catalog} shows. Above READ COMMITTED it is the same throughout, unless the transaction changes it. */
     public Catalog listedCatalog() {
         if (definitions != null || !isAboveReadCommitted()) {
@@ -374,6 +379,17 @@ public final class Transaction implements ReadScope {
             return scans.alone(sources);
         }
         return isRepeatable() ? scans.within(sources) : scans.latest(sources);
+    }
+
+    @Override
+    public boolean mayOutdate(String source) {
+        return !willWriteTo(source) && sources.mayOutdate(source) && !sources.isOvertaken();
+    }
+
+    @Override
+    public CompletableFuture<List<List<RowBatch>>> readOutdated(Job job, String source, List<Operation> reads) {
+        sources.outdate(source);
+        return new Scans(job, source, reads).alone(sources);
     }
 
     private boolean isRepeatable() {

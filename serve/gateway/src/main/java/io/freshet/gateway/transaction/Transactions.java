@@ -9,6 +9,7 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.net.Output;
+import io.freshet.gateway.query.Absences;
 import io.freshet.gateway.query.ContestedReads;
 import io.freshet.gateway.query.Snapshot;
 import io.freshet.gateway.settings.Settings;
@@ -186,8 +187,10 @@ public final class Transactions {
     }
 
     private CompletableFuture<Done> commitChanges(Job job, Transaction committing) {
-        EndedSinks ended = new EndedSinks(cluster, committing.catalog(), this::warn);
-        return guard.pass(job, () -> committing.commit(job)).thenCompose(_ -> ended.release());
+        return committing.awaitCatalog(job).thenCompose(catalog -> {
+            EndedSinks ended = new EndedSinks(cluster, catalog, this::warn);
+            return guard.pass(job, () -> committing.commit(job)).thenCompose(_ -> ended.release());
+        });
     }
 
     private void warn(SqlError warning) {

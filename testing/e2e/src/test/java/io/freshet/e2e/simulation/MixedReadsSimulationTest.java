@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -131,6 +133,32 @@ class MixedReadsSimulationTest {
         succeed("SAVEPOINT s; " + ALONE + "2; ROLLBACK TO s");
         change(BUMP + 1);
         conflict("INSERT INTO a.notes VALUES (1); COMMIT");
+    }
+
+    @Test
+    void aBlockWhoseAnswersHaveChangedReadsOnlyRowsThatHaveNot() {
+        change("INSERT INTO a.kept VALUES (3, 0)");
+        succeed(ALONE + "1; SAVEPOINT s");
+        change("UPDATE a.kept SET v = 1 WHERE id <> 2");
+
+        assertThat(succeed(ALONE + 2)).isEqualTo("0");
+        assertThat(succeed("SELECT count(*) FROM a.notes")).isEqualTo("0");
+        for (String later : List.of(ALONE + 1, ALONE + 3, "TABLE b.one", JOINED + 3, "TABLE ones", BUMP + 2)) {
+            conflict(later);
+            succeed("ROLLBACK TO s");
+        }
+        succeed("COMMIT");
+    }
+
+    @Test
+    void aQueryStringReadsAViewAndThenManyBusyRows() {
+        succeed("ROLLBACK; INSERT INTO a.kept SELECT generate_series(3, 40), 0");
+        repeatSlowly(other, "UPDATE a.kept SET v = v + 1");
+        String reads =
+                IntStream.rangeClosed(1, 40).mapToObj(id -> ALONE + id + "; ").collect(Collectors.joining());
+
+        succeed("BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE ones; " + NAP + reads
+                + "INSERT INTO a.notes VALUES (1); COMMIT");
     }
 
     @Test

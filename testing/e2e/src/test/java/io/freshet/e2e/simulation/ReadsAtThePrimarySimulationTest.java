@@ -100,6 +100,18 @@ class ReadsAtThePrimarySimulationTest {
     }
 
     @Test
+    void aLoneSelectWaitsOutAnElectionButNotAnOutage() {
+        List<String> voters = shipAndPause();
+        assertThat(client.run(ORPHANS).state()).isEqualTo("57P03");
+
+        List<SqlClient.Answer> answers = send(ORPHANS);
+        sim.runFor(ofSeconds(1));
+        voters.forEach(voter -> sim.node(voter).resume());
+        sim.runUntil(() -> !answers.isEmpty());
+        assertThat(answers.getFirst().state()).isNull();
+    }
+
+    @Test
     void aLoneStatementStillNeverConflicts() {
         keepShipping(0);
         for (int round = 0; round < 5; round++) {

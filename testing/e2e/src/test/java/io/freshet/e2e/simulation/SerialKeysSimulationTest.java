@@ -36,6 +36,15 @@ class SerialKeysSimulationTest {
         succeed(one, "CREATE TABLE a.ticket (id " + type + " PRIMARY KEY); CREATE TABLE a.other (id int PRIMARY KEY)");
     }
 
+    @Test
+    void theViewsOfSequencesListAKeysSequence() {
+        start(1, "smallserial");
+
+        assertThat(one.run("""
+                SELECT concat_ws(' ', schemaname, sequencename, p.data_type, max_value, s.data_type, numeric_precision)
+                FROM pg_sequences p JOIN information_schema.sequences s ON sequence_name = sequencename""").value()).isEqualTo("a ticket_id_seq smallint 32767 smallint 16");
+    }
+
     static LongStream seeds() {
         return LongStream.rangeClosed(1, Long.getLong("ddl.seeds", 3));
     }

@@ -1,4 +1,4 @@
-package io.freshet.gateway.transaction;
+package io.freshet.gateway.query;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -6,23 +6,22 @@ import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
-import io.freshet.gateway.query.Snapshot;
 import io.freshet.runtime.Env;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The moments of one write that lacked a source. It waits out an election there, but not an outage. */
-final class Absences {
+/** The moments of one statement that lacked a source. It waits out an election there, but not an outage. */
+public final class Absences {
     private final Env env;
     private @Nullable String absent;
     private long sinceNanos;
 
-    Absences(Env env) {
+    public Absences(Env env) {
         this.env = env;
     }
 
     /** Takes moments until one has the source, or gives 57P03. */
-    static CompletableFuture<Done> awaitReturn(Cluster cluster, Job job, String source) {
+    public static CompletableFuture<Done> awaitReturn(Cluster cluster, Job job, String source) {
         Absences absences = new Absences(cluster.env());
         return Futures.repeat(() -> {
             absences.note(source);
@@ -37,7 +36,7 @@ final class Absences {
      *
      * @param source what its moment lacked, or null if it conflicted
      */
-    void note(@Nullable String source) {
+    public void note(@Nullable String source) {
         if (source == null || !source.equals(absent)) {
             absent = source;
             sinceNanos = env.nanoTime();

@@ -1,0 +1,13 @@
+# A lone SELECT conflicted during an election
+
+Script: `promise/lone-select-conflicts-during-an-election`. Found by a model testing rolling restarts, whose message was not kept. That this was its cause is inferred.
+
+**How it showed.** A `SELECT` over two sources got `40001`.
+
+**Cause.** A moment leaves out a source that has no primary. Only writes took another.
+
+**Fix.** Any statement that stands alone takes moments for 5 s, and then gives `57P03`. No attempt failed.
+
+**Test.** `ReadsAtThePrimarySimulationTest.aLoneSelectWaitsOutAnElectionButNotAnOutage`.
+
+**Cost.** In an outage the error comes 5 s later, with another code. A PostgreSQL source that doesn't answer still gives `40001`, after its own 5 s.
