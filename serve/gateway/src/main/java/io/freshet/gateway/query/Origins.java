@@ -1,6 +1,5 @@
 package io.freshet.gateway.query;
 
-import java.time.Duration;
 import io.freshet.core.Frontier;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
@@ -9,6 +8,7 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.Plan;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -51,7 +51,9 @@ record Origins(Catalog catalog, List<ViewDef> views, List<TableDef> tables) {
     private static CompletableFuture<Boolean> areQuietSince(
             Cluster cluster, Job job, Frontier frontier, List<TableDef> ofOneSource) {
         String source = ofOneSource.getFirst().source();
-        return (cluster.controller().isConnected() ? cluster.summary(job, source, PATIENCE) : cluster.summary(job, source))
+        return (cluster.controller().isConnected()
+                        ? cluster.summary(job, source, PATIENCE)
+                        : cluster.summary(job, source))
                 .thenApply(summary -> summary.isPresent()
                         && ofOneSource.stream()
                                 .noneMatch(table ->
