@@ -18,11 +18,12 @@ import java.nio.channels.FileLock;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Where things are in a cluster's folder.
@@ -215,9 +216,13 @@ public record ClusterFolder(Path root) {
         Durably.writePrivately(urlFile(), (Logins.url(config) + "\n").getBytes(StandardCharsets.UTF_8));
     }
 
-    /** Replaces a file at once. A pid means nothing after a loss of power, so it is not synced. */
+    /** It is written in place, which works on a full disk. A pid means nothing after a loss of power, so it is not synced. */
     static void writePid(Path file, long pid) throws IOException {
-        Path draft = Files.createTempFile(file.getParent(), "draft", ".tmp");
-        Files.move(Files.writeString(draft, pid + "\n"), file, StandardCopyOption.ATOMIC_MOVE);
+        try (FileChannel channel = FileChannel.open(
+                file,
+                Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
+            channel.truncate(channel.write(StandardCharsets.US_ASCII.encode(pid + "\n")));
+        }
     }
 }

@@ -19,7 +19,8 @@ final class Keeper {
             while :; do
               began=$(date +%s)
               "$@" &
-              (umask 077 && echo $! >"$pid_file.new" && mv "$pid_file.new" "$pid_file")
+              (umask 077 && echo $! >"$pid_file.new" && mv "$pid_file.new" "$pid_file") ||
+                printf '%-7s\\n' $! 1<>"$pid_file" # In place, if the disk is full.
               wait $! 2>/dev/null
               status=$?
               case $status in 3 | FAILED | 134) ;; RESTART) began=$(date +%s) pause=4 ;; *) exit $status ;; esac

@@ -50,7 +50,13 @@ public final class NodeProcesses {
     /** Starts a node in a session of its own, where the terminal's signals don't reach it. */
     public Process spawn(NodeSpec spec, ClusterConfig config) throws IOException {
         Process process = spawn(spec, config, List.of(), List.of());
-        ClusterFolder.writePid(folder.pidFile(spec.name()), process.pid());
+        try {
+            ClusterFolder.writePid(folder.pidFile(spec.name()), process.pid());
+        } catch (IOException e) {
+            // Nobody could find it to stop it.
+            end(List.of(process.toHandle()));
+            throw e;
+        }
         return process;
     }
 
