@@ -207,7 +207,7 @@ public final class Checker implements Callable<Integer> {
             setting.sinks().start(sinkKinds, audit.context());
             if (inspector.awaitWhole() && warmUp(audit) && setting.sinks().awaitCurrent(audit.context())) {
                 verdict.announce("warm");
-                play(programme, inspector, new Director(inspector, audit, setting, !isUntimed));
+                play(programme, setting, inspector, new Director(inspector, audit, setting, !isUntimed));
                 while (stopFile != null && !Files.exists(stopFile)) {
                     Pause.seconds(1);
                     verdict.takeRecent();
@@ -229,7 +229,7 @@ public final class Checker implements Callable<Integer> {
     /** Plays the part of a machine that only holds nodes. They stay up while the clients finish. */
     private void host(Programme programme, Stage.Setting setting) throws IOException {
         Inspector inspector = new Inspector(setting.cluster(), setting.verdict());
-        play(programme, inspector, (name, status, random) -> {
+        play(programme, setting, inspector, (name, status, random) -> {
             Faults.named(name).play(new Stage(setting, status, null, random));
             setting.verdict().tally().end(name);
             return true;
@@ -237,7 +237,8 @@ public final class Checker implements Callable<Integer> {
         Pause.millis(Audit.PATIENCE.multipliedBy(2).toMillis());
     }
 
-    private void play(Programme programme, Inspector inspector, Programme.Player player) throws IOException {
+    private void play(Programme programme, Stage.Setting setting, Inspector inspector, Programme.Player player)
+            throws IOException {
         Verdict verdict = inspector.verdict();
         Footprints footprints = new Footprints();
         long start = System.nanoTime();
@@ -248,7 +249,7 @@ public final class Checker implements Callable<Integer> {
             return player.play(name, status, random);
         };
         if (machines == null) {
-            programme.playInTurn(inspector, measuring);
+            programme.playInTurn(setting, inspector, measuring);
         } else {
             programme.playByClock(machines.start, inspector, measuring);
         }

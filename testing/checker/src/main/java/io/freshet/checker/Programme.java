@@ -3,9 +3,11 @@ package io.freshet.checker;
 import io.freshet.checker.cluster.Pause;
 import io.freshet.checker.cluster.Status;
 import io.freshet.checker.fault.Faults;
+import io.freshet.checker.fault.Stage;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -25,7 +27,7 @@ record Programme(List<String> named, Duration randomFor, long seed) {
     }
 
     /** Plays each fault as soon as the last is over. */
-    void playInTurn(Inspector inspector, Player player) throws IOException {
+    void playInTurn(Stage.Setting setting, Inspector inspector, Player player) throws IOException {
         SplittableRandom random = new SplittableRandom(seed);
         for (String name : named) {
             if (!player.play(name, inspector.cluster().status(), random.split())) {
@@ -33,8 +35,10 @@ record Programme(List<String> named, Duration randomFor, long seed) {
             }
         }
         Instant end = Instant.now().plus(randomFor);
+        List<String> played = new ArrayList<>(named);
         while (Instant.now().isBefore(end)) {
-            if (!player.play(Faults.draw(random), inspector.cluster().status(), random.split())) {
+            played.add(Faults.draw(Faults.inTurn(setting, played), random));
+            if (!player.play(played.getLast(), inspector.cluster().status(), random.split())) {
                 return;
             }
         }
@@ -52,7 +56,7 @@ record Programme(List<String> named, Duration randomFor, long seed) {
             due = due.plus(Faults.timeFor(name)).plus(LOOK_AHEAD);
         }
         for (Instant end = due.plus(randomFor); due.isBefore(end); ) {
-            String name = Faults.draw(random);
+            String name = Faults.draw(Faults.byClock(), random);
             playAt(due, name, inspector, player, random.split());
             due = due.plus(Faults.timeFor(name)).plus(LOOK_AHEAD);
         }

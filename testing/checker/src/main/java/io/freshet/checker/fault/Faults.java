@@ -4,7 +4,9 @@ import io.freshet.checker.client.Alterer;
 import io.freshet.checker.client.Replacer;
 import io.freshet.checker.fault.NodeFault.During;
 import io.freshet.checker.trial.Trials;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -13,14 +15,16 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Every fault, by name. A blow to a node is named like {@code pause:store-leader} or {@code kill:worker@fill}. */
 public final class Faults {
     private static final SequencedMap<String, Entry> ALL = catalogue();
 
-    /** These need a cluster that was made for them, as does a blow during a compaction. */
-    private static final Set<String> BY_NAME_ONLY =
+    /** These are not drawn by the clock, nor is any with a slash. */
+    private static final Set<String> UNTIMETABLED =
             Set.of("behind-log", "restore-stores", "rolling-restart", "backup", "restore-cluster", "upgrade");
 
     private record Entry(Fault fault, int seconds) {}
@@ -38,9 +42,7 @@ public final class Faults {
 
     /** The names that match a pattern, in which {@code *} stands for one word. */
     public static List<String> matching(String pattern) {
-        Pattern regex = Pattern.compile(Pattern.quote(pattern).replace("*", "\\E[a-z-]*\\Q"));
-        List<String> names =
-                ALL.keySet().stream().filter(regex.asMatchPredicate()).toList();
+        List<String> names = ALL.keySet().stream().filter(matcher(pattern)).toList();
         if (names.isEmpty()) {
             throw new IllegalArgumentException("no fault is named " + pattern + "; see --list");
         }
@@ -51,15 +53,51 @@ public final class Faults {
         return List.copyOf(ALL.keySet());
     }
 
-    /** Draws a plain blow half the time, and otherwise a blow in the middle of something, or a script. */
-    public static String draw(SplittableRandom random) {
-        List<String> kinds = List.of("*:*", "*:*", "*:*", "*:*@*", "*:*@*", "*");
-        List<String> names = matching(kinds.get(random.nextInt(kinds.size()))).stream()
-                .filter(name -> !BY_NAME_ONLY.contains(name)
+    /** Those that several machines can play by a timetable. */
+    public static List<String> byClock() {
+        return names().stream()
+                .filter(name -> !UNTIMETABLED.contains(name)
+                        && !name.contains("/")
                         && !name.endsWith("@compaction")
                         && !name.endsWith("@streamed-step"))
                 .toList();
+    }
+
+    /** All but those that need an option which the run lacks. Upgrades end once one of the faults played has raised the version. */
+    public static List<String> inTurn(Stage.Setting setting, List<String> played) throws IOException {
+        List<String> names = new ArrayList<>(names());
+        if (setting.hasLumen()) {
+            names.removeAll(Trials.all().keySet());
+        }
+        if (setting.sinks().isEmpty()) {
+            names.removeAll(matching("sinks/*"));
+        }
+        if (setting.nextRelease() == null
+                || played.stream().anyMatch(matcher("upgrade/whole").or(matcher("upgrade/*-at-raise")))) {
+            names.removeAll(matching("upgrade/*"));
+        }
+        if (setting.nextRelease() != null || !setting.cluster().isOfEarlierRelease()) {
+            names.remove("upgrade");
+        }
+        if (setting.cluster().retention().compareTo(Duration.ofMinutes(1)) > 0) {
+            names.remove("behind-log");
+        }
+        return names;
+    }
+
+    /** Draws a kind first, since there are hundreds of blows: a plain one, one in the middle of something, a script, or one of a family. */
+    public static String draw(List<String> among, SplittableRandom random) {
+        List<List<String>> kinds = Stream.of("*:*", "*:*", "*:*", "*:*@*", "*:*@*", "*", "*/*", "*/*")
+                .map(kind -> among.stream().filter(matcher(kind)).toList())
+                .filter(kind -> !kind.isEmpty())
+                .toList();
+        List<String> names = kinds.get(random.nextInt(kinds.size()));
         return names.get(random.nextInt(names.size()));
+    }
+
+    private static Predicate<String> matcher(String pattern) {
+        return Pattern.compile(Pattern.quote(pattern).replace("*", "\\E[a-z-]*\\Q"))
+                .asMatchPredicate();
     }
 
     static String nameOf(Enum<?> constant) {

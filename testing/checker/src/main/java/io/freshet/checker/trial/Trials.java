@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletionException;
 
-/** Every trial, by name. Each name has a slash, so no random run draws one. */
+/** Every trial, by name. */
 public final class Trials {
     /** Plays its part, and checks what it was told. */
     private interface Trial {
@@ -23,11 +23,16 @@ public final class Trials {
         trials.put("transactions/read-then-write", Transactions::readThenWrite);
         trials.put("transactions/change-nothing", Transactions::changeNothing);
         trials.put("transactions/replays", Transactions::replays);
+        trials.put("transactions/upserts-from-views", ViewWrites::upserts);
         trials.put("migrations/copy-and-drop", Migrations::copyAndDrop);
         trials.put("migrations/savepoints", Migrations::savepoints);
         trials.put("migrations/paused-gateway", Migrations::pastPausedGateway);
         trials.put("migrations/cut-off-gateway", Migrations::pastCutOffGateway);
         trials.put("migrations/storm", Migrations::inStorm);
+        trials.put("migrations/replace-and-record", ViewWrites::replaceAndRecord);
+        trials.put("names/swaps", Names::swaps);
+        trials.put("names/resumptions", Names::resumptions);
+        trials.put("logins/revocations", Revocations::play);
         trials.put("logins/while-down", Logins::whileDown);
         trials.put("logins/before-kill", Logins::justBeforeKill);
         trials.put("impatience/hang-up", Impatience::hangUp);
