@@ -6,7 +6,7 @@
 
 **Cause.** A view's new home is filled by its run, and no run steps a frozen view. The move neither waited for it nor copied its rows.
 
-**Fix.** Shards hand over only while no view is frozen. Copying the rows, as for a view that was stopped at a limit, would not delay the move, and was not tried.
+**Fix.** Shards hand over only while no view that moves is frozen. At first any frozen view held them up. Copying the rows, as for a view that was stopped at a limit, was not tried: a store takes no rows for a frozen view.
 
 **Test.** Only `promise/view-that-awaits-a-copy-is-unreadable-once-it-moves.py`, which failed before.
 

@@ -1,10 +1,10 @@
-# A view that was moved out slows no writer (open)
+# A view that was moved out slows no writer
 
 Script: `promise/view-that-was-moved-out-slows-no-writer`. Found by the developer, in [the trials of the throttle](long-step-released-the-throttle.md).
 
 **How it shows.** A slow view that had been moved out of its group fell 54 s behind in two minutes, and its writers kept their rate. P93 has no such exception.
 
-**Cause.** `Setbacks` exempts such a view on purpose.
+**Cause.** `Setbacks` exempted such a view on purpose.
 
 **Tried.** Taking the exemption out (`5b6a4c39`). It was undone: by reading, one runaway view would then slow its sources to nearly nothing, against P84.
 
@@ -17,4 +17,10 @@ Then a bounded slowing: such a view throttled its sources as any other does, but
 
 It mends the first case. In the second both promises fail: the view is never level, and its neighbours get a fifth of their writes for nothing. Any bound has such a case, so it was not kept.
 
-Not tried: slowing only while the view gets through more than the bound, and letting the writers go otherwise. That would narrow the bug, but not close it.
+**Fix.** Such a view slows writers like any other, with two differences. Its rate must have been measured first, and be at least a twentieth of theirs.
+
+**What is left.** A view that is slower still is left behind: `promise/runaway-view-slows-no-writer.py`, which is open. For it P93 and P84 contradict each other.
+
+**Test.** `PaceTest.aViewThatWasMovedOutSlowsWritersUnlessItIsHopeless`.
+
+**Cost.** Writers that 0.4.0 left alone can now be slowed to a fortieth of their rate.

@@ -20,6 +20,7 @@ public final class SimDisk implements Disk {
     private final TreeMap<String, SimFile> files = new TreeMap<>();
     private final List<SimScratchFile> scratch = new ArrayList<>();
     private long capacity = 1L << 40;
+    private boolean isScratchFull;
     private long syncNanos;
     private long syncedNanos;
 
@@ -81,6 +82,11 @@ public final class SimDisk implements Disk {
         capacity = bytes;
     }
 
+    /** Scratch files don't count toward the capacity. */
+    public void setScratchFull(boolean isFull) {
+        isScratchFull = isFull;
+    }
+
     /** The size of all files together. */
     public long usedBytes() {
         return files.values().stream().mapToLong(SimFile::size).sum();
@@ -140,6 +146,9 @@ public final class SimDisk implements Disk {
 
     @Override
     public ScratchFile newFile() {
+        if (isScratchFull) {
+            throw new DiskException("cannot create a scratch file: No space left on device", null);
+        }
         scratch.removeIf(SimScratchFile::isClosed);
         scratch.add(new SimScratchFile());
         return scratch.getLast();

@@ -397,6 +397,7 @@ final class Leadership {
                 state.placement().nextGroup(),
                 workers.live(),
                 workers.sick().shunned(workers.live(), env.config(), planner.copies()),
+                workers.sick().withBadDisks(workers.live()),
                 workers::capacity,
                 env.config(),
                 sizes.rows()));

@@ -67,6 +67,7 @@ final class LeadershipRehearsal {
                             placement.nextGroup(),
                             workers.live(),
                             Set.of(),
+                            workers.sick().withBadDisks(workers.live()),
                             workers::capacity,
                             config,
                             Map.of()));

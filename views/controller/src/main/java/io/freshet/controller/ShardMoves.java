@@ -8,6 +8,7 @@ import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.config.ShardMap;
 import io.freshet.store.StoreAdmin;
+import io.freshet.store.ViewRef;
 import java.time.Duration;
 import java.util.List;
 
@@ -46,7 +47,8 @@ final class ShardMoves {
         // No run steps a frozen view, so its new home would have no rows to show until its table has been copied.
         if (working.stream().anyMatch(group -> group.predates(map, catalog))
                 || catalog.views().stream()
-                        .anyMatch(view -> catalog.replacements().isFrozen(view.id()))) {
+                        .anyMatch(view -> catalog.replacements().isFrozen(view.id())
+                                && map.isMoving(ViewRef.of(view).key()))) {
             copiedSinceNanos = env.nanoTime();
             return map;
         }

@@ -6,6 +6,7 @@ import io.freshet.controller.placement.Run;
 import io.freshet.controller.protocol.Schedule;
 import io.freshet.controller.protocol.Watch;
 import io.freshet.controller.protocol.Work;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.plan.ViewDef;
@@ -380,6 +381,7 @@ final class Lead {
     /** Why the run is behind, given the replicas that its gate is stalled on, if any. */
     @Nullable
     String waitingFor(@Nullable String replicas) {
+        overrun.storesSeen(env.nanoTime(), publisher.hasRoom());
         if (replicas != null || phase != Phase.READY) {
             overrun.excuse();
         }
@@ -387,7 +389,9 @@ final class Lead {
             return replicas;
         }
         if (overrun.holds(env.nanoTime())) {
-            return Watch.OVERRUN;
+            return overrun.isOfStores() && ClusterVersion.spoken() >= Watch.STORES_OVERRUN_VERSION
+                    ? Watch.STORES_OVERRUN
+                    : Watch.OVERRUN;
         }
         return publisher.hasRoom() ? null : "the view stores, which are behind or out of reach";
     }

@@ -13,6 +13,7 @@ final class Overrun {
 
     private static final long BEHIND_MICROS = 2_000_000;
     private static final long RECOVERED_MICROS = 1_000_000;
+    private static final long BLAME_NANOS = Duration.ofSeconds(10).toNanos();
 
     private long progressNanos;
     private long lagMicros;
@@ -21,6 +22,11 @@ final class Overrun {
     private long excusedMicros;
 
     private boolean overrun;
+
+    /** For how much longer the stores have lately been full than not. */
+    private long storesFullNanos;
+
+    private long storesSeenNanos;
 
     /** A step was finished, this long after its moment. */
     void stepFinished(long nowNanos, long newLagMicros) {
@@ -39,6 +45,16 @@ final class Overrun {
     void excuse() {
         overrun = false;
         excusedMicros = Long.MAX_VALUE;
+    }
+
+    void storesSeen(long nowNanos, boolean haveRoom) {
+        long passed = Math.clamp(nowNanos - storesSeenNanos, 0, BLAME_NANOS);
+        storesFullNanos = Math.clamp(storesFullNanos + (haveRoom ? -passed : passed), 0, BLAME_NANOS);
+        storesSeenNanos = nowNanos;
+    }
+
+    boolean isOfStores() {
+        return storesFullNanos > 0;
     }
 
     boolean holds(long nowNanos) {

@@ -321,7 +321,7 @@ final class Refresh implements StepInput.Listener, Exchange.Listener, Lender.Ori
             ending.lostCheckpoint(unusable);
         } else if (memory.isDiskFull() || cause instanceof DiskException || cause instanceof DamagedState) {
             checkpoints.discardAll();
-            ending.failed("its worker's disk is full or failing");
+            ending.failed(RangeReport.BAD_DISK);
         } else {
             ending.broken(cause);
         }

@@ -48,6 +48,14 @@ class OverrunTest {
     }
 
     @Test
+    void theStoresAreToBlameWhileTheyAreFullMoreOftenThanNot() {
+        for (long second = 1; second <= 60; second++) {
+            overrun.storesSeen(second * 1_000_000_000, second > 30 || second % 3 == 0);
+            assertThat(overrun.isOfStores()).as("second %d", second).isEqualTo(second < 39);
+        }
+    }
+
+    @Test
     void norIsWaitingForAReplicaThatFallsBehind() {
         for (long lag = 0; lag < 30_000; lag += 500) {
             long start = lag;

@@ -17,6 +17,9 @@ public final class Pace {
     private static final double BLIND_FACTOR = 0.8;
     private static final double LEAST_ROWS_PER_SECOND = 10;
 
+    /** A view that was moved out, and gets through less than this share of what was written, is left behind. */
+    private static final double LEAST_SHARE_WORTH_WAITING_FOR = 0.05;
+
     /** No commit waits longer. */
     private static final long MAX_WAIT_NANOS = Duration.ofSeconds(30).toNanos();
 
@@ -35,6 +38,9 @@ public final class Pace {
     private final Deque<Sample> reflected = new ArrayDeque<>();
     private volatile double rowsPerSecond = UNLIMITED;
     private long freeAtNanos;
+
+    /** The writers' rate when they were last not slowed. */
+    private double freeRowsPerSecond;
 
     /** Counts rows that have been committed. */
     public void committed(long count) {
@@ -69,15 +75,30 @@ public final class Pace {
 
     /** Called each tick while a view is overrun, with how far behind it is. */
     synchronized void tighten(long nowNanos, long lagNanos) {
+        tighten(nowNanos, lagNanos, false);
+    }
+
+    /** The same while only views that were moved out are. One that has run away must not stop its neighbours' writes. */
+    synchronized void tightenUnlessHopeless(long nowNanos, long lagNanos) {
+        tighten(nowNanos, lagNanos, true);
+    }
+
+    private void tighten(long nowNanos, long lagNanos, boolean mayGiveUp) {
         Sample before = committed.peekLast();
         Sample now = sample(nowNanos);
         Sample reached = committed.reversed().stream()
                 .filter(sample -> nowNanos - sample.nanos >= lagNanos)
                 .findFirst()
                 .orElse(committed.getFirst());
+        if (!isLimited()) {
+            freeRowsPerSecond = rate(reached, now);
+        }
         if (!reflected.isEmpty() && reflected.getLast().rows == reached.rows) {
             // Views move a step at a time. If a while has brought none to measure them by, they are very slow.
-            if (reflected.size() == 1 && before != null && nowNanos - reflected.getFirst().nanos > BLIND_NANOS) {
+            if (!mayGiveUp
+                    && reflected.size() == 1
+                    && before != null
+                    && nowNanos - reflected.getFirst().nanos > BLIND_NANOS) {
                 limit(nowNanos, BLIND_FACTOR * Math.min(rowsPerSecond, rate(before, now)));
             }
             return;
@@ -85,7 +106,12 @@ public final class Pace {
         reflected.add(new Sample(nowNanos, reached.rows));
         if (reflected.size() > 1) {
             double share = lagNanos > FAR_BEHIND_NANOS ? SHARE_WHEN_FAR_BEHIND : SHARE_OF_CAPACITY;
-            limit(nowNanos, share * rate(reflected.getFirst(), reflected.getLast()));
+            double capacity = rate(reflected.getFirst(), reflected.getLast());
+            if (mayGiveUp && capacity < LEAST_SHARE_WORTH_WAITING_FOR * freeRowsPerSecond) {
+                rowsPerSecond = UNLIMITED;
+            } else {
+                limit(nowNanos, share * capacity);
+            }
         }
         while (reflected.size() > 2 && nowNanos - reflected.getFirst().nanos > MEASURE_NANOS) {
             reflected.removeFirst();

@@ -10,11 +10,14 @@ import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.store.ViewStatus;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +26,14 @@ import org.slf4j.LoggerFactory;
 public final class Throttle {
     private static final Logger LOG = LoggerFactory.getLogger(Throttle.class);
     private static final Duration TICK = Duration.ofMillis(500);
+    private static final List<String> REASONS = List.of(Watch.OVERRUN, Watch.STORES_OVERRUN);
+
+    private record Overrun(ViewDef view, boolean wasMovedOut) {}
+
+    private record Lag(long nanos, boolean wasMovedOut) {
+        static final Comparator<Lag> URGENCY =
+                Comparator.comparing(Lag::wasMovedOut).reversed().thenComparingLong(Lag::nanos);
+    }
 
     private final Env env;
     private final ControllerClient controller;
@@ -49,9 +60,13 @@ public final class Throttle {
     }
 
     private void tick() {
-        List<ViewDef> overrun = controller.catalog().views().stream()
-                .filter(view -> Watch.OVERRUN.equals(controller.waitingFor(view.id())))
-                .toList();
+        List<Overrun> overrun = new ArrayList<>();
+        for (ViewDef view : controller.catalog().views()) {
+            String reason = controller.waitingFor(view.id());
+            if (reason != null && REASONS.stream().anyMatch(reason::startsWith)) {
+                overrun.add(new Overrun(view, !REASONS.contains(reason)));
+            }
+        }
         if (overrun.isEmpty()) {
             adjust(overrun, Map.of());
         } else {
@@ -59,24 +74,27 @@ public final class Throttle {
         }
     }
 
-    private void adjust(List<ViewDef> overrun, Map<Long, ViewStatus> statuses) {
-        Map<String, Long> lagMillis = new HashMap<>();
-        for (ViewDef view : overrun) {
-            ViewStatus status = statuses.get(view.id());
+    private void adjust(List<Overrun> overrun, Map<Long, ViewStatus> statuses) {
+        Map<String, Lag> lags = new HashMap<>();
+        for (Overrun each : overrun) {
+            ViewStatus status = statuses.get(each.view().id());
             Moment published = status == null ? null : status.published();
             if (published != null) {
-                view.sources().forEach(source -> lagMillis.merge(source, controller.lagMillis(published), Math::max));
+                Lag lag = new Lag(TimeUnit.MILLISECONDS.toNanos(controller.lagMillis(published)), each.wasMovedOut());
+                each.view().sources().forEach(source -> lags.merge(source, lag, BinaryOperator.maxBy(Lag.URGENCY)));
             }
         }
-        paces.forEach((source, pace) -> adjust(source, pace, lagMillis.get(source)));
+        paces.forEach((source, pace) -> adjust(source, pace, lags.get(source)));
     }
 
-    private void adjust(String source, Pace pace, @Nullable Long lagMillis) {
+    private void adjust(String source, Pace pace, @Nullable Lag lag) {
         boolean wasLimited = pace.isLimited();
-        if (lagMillis == null) {
+        if (lag == null) {
             pace.relax(env.nanoTime());
+        } else if (lag.wasMovedOut()) {
+            pace.tightenUnlessHopeless(env.nanoTime(), lag.nanos());
         } else {
-            pace.tighten(env.nanoTime(), TimeUnit.MILLISECONDS.toNanos(lagMillis));
+            pace.tighten(env.nanoTime(), lag.nanos());
         }
         if (pace.isLimited() && !wasLimited) {
             LOG.warn(

@@ -6,10 +6,23 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PaceTest {
     private static final long TICK_NANOS = 500_000_000;
     private static final long STEP_NANOS = 100_000;
+
+    @ParameterizedTest
+    @CsvSource({"0.5, true", "0.1, true", "0.01, false", "0, false"})
+    void aViewThatWasMovedOutSlowsWritersUnlessItIsHopeless(double shareThatItTakes, boolean isSlowed) {
+        Pace pace = new Pace();
+        for (long now = 0; now < 400 * TICK_NANOS && !pace.isLimited(); now += TICK_NANOS) {
+            pace.committed(5000);
+            pace.tightenUnlessHopeless(now, (long) (now * (1 - shareThatItTakes)));
+        }
+        assertThat(pace.isLimited()).isEqualTo(isSlowed);
+    }
 
     /** A writer that could commit 10,000 rows a second, to a view that gets through a fifth of that. */
     @Test

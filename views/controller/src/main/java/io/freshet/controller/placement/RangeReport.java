@@ -19,6 +19,13 @@ public record RangeReport(
         @Nullable String waitingFor,
         @Nullable String awaitedPeer,
         List<Long> dropped) {
+    /** Why a range fails whose disk has let it down. The controller goes by these words, which every release uses. */
+    public static final String BAD_DISK = "its worker's disk is full or failing";
+
+    public static boolean blamesDisk(@Nullable String waitingFor) {
+        return waitingFor != null && waitingFor.endsWith(BAD_DISK);
+    }
+
     /** A report that says nothing of leases or peers. */
     public static RangeReport of(long run, Phase phase, @Nullable String waitingFor) {
         return new RangeReport(run, phase, false, waitingFor, null, List.of());

@@ -27,6 +27,7 @@ final class Seating {
     private final Map<String, List<Seat>> machines = new HashMap<>();
     private final Map<WorkerId, Seat> seats = new HashMap<>();
     private final List<Seat> open = new ArrayList<>();
+    private final Set<WorkerId> lastResorts;
     private final int copies;
     private final int workersAtWork;
     /** The workers of each copy, if whole machines are dealt to them as evenly as can be. Fewest first. */
@@ -53,6 +54,7 @@ final class Seating {
             }
         }
         open.sort(Comparator.comparing((Seat seat) -> seat.zone).thenComparing(seat -> seat.machine));
+        this.lastResorts = situation.lastResorts();
         this.copies = copies;
         this.workersAtWork = situation.config().workersAtWork();
         this.dealt = new int[copies];
@@ -96,12 +98,28 @@ final class Seating {
      * @param copiesToCome how many copies will be placed after this one, and need room
      */
     List<Seat> choose(int ranges, double weight, boolean primary, Footprint others, int copiesToCome) {
-        List<Seat> best = chooseAmong(open, ranges, weight, primary, others, copiesToCome);
+        List<Seat> preferred = lastResorts.isEmpty()
+                ? List.of()
+                : chooseOfOneBuild(
+                        open.stream()
+                                .filter(seat -> !lastResorts.contains(seat.worker))
+                                .toList(),
+                        ranges,
+                        weight,
+                        primary,
+                        others,
+                        copiesToCome);
+        return preferred.isEmpty() ? chooseOfOneBuild(open, ranges, weight, primary, others, copiesToCome) : preferred;
+    }
+
+    private List<Seat> chooseOfOneBuild(
+            List<Seat> some, int ranges, double weight, boolean primary, Footprint others, int copiesToCome) {
+        List<Seat> best = chooseAmong(some, ranges, weight, primary, others, copiesToCome);
         if (best.stream().allMatch(seat -> seat.worker.hasBuildOf(best.getFirst().worker))) {
             return best;
         }
         // An upgrade is under way. The build with most to give gets the run, and the other has room for the next copy.
-        Map<String, List<Seat>> byBuild = open.stream()
+        Map<String, List<Seat>> byBuild = some.stream()
                 .collect(Collectors.groupingBy(
                         seat -> String.valueOf(seat.worker.build()), TreeMap::new, Collectors.toList()));
         return byBuild.values().stream()

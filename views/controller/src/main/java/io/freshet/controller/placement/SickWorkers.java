@@ -22,6 +22,7 @@ public final class SickWorkers {
     private static final class Chart {
         final Diagnosis diagnosis = new Diagnosis();
         final Probation probation = new Probation();
+        final Probation disk = new Probation();
         Health health = Health.WELL;
     }
 
@@ -40,6 +41,15 @@ public final class SickWorkers {
                 .limit(copies)
                 .count();
         return healthy == copies ? sick : Set.of();
+    }
+
+    /** Those whose disks have lately ended a run. They keep the runs that work, and get a new one only if no other can have it. */
+    public Set<WorkerId> withBadDisks(List<WorkerId> live) {
+        return live.stream().filter(worker -> chart(worker).disk.isOn(nowNanos)).collect(Collectors.toSet());
+    }
+
+    void onBadDisk(WorkerId worker, Duration now) {
+        chart(worker).disk.begin(now.toNanos());
     }
 
     boolean isSuspect(WorkerId worker) {

@@ -15,6 +15,7 @@ import java.util.function.Function;
  * @param nextGroup the least id for a new group; ids order groups by age
  * @param workers those that are live
  * @param shunned those of them that are sick, and are treated as draining
+ * @param lastResorts those that get a new run only if no other can have it
  * @param capacities what each of them can give
  * @param config says where each worker is, and which are draining
  * @param tableRows the rows of each table, by its id
@@ -25,6 +26,7 @@ public record Situation(
         long nextGroup,
         List<WorkerId> workers,
         Set<WorkerId> shunned,
+        Set<WorkerId> lastResorts,
         Function<WorkerId, Capacity> capacities,
         ClusterConfig config,
         Map<Long, Long> tableRows) {

@@ -78,6 +78,9 @@ public final class Workers {
                 || !isLive(worker)
                 || reports.size() != worker.ranges.size()
                 || !reports.stream().allMatch(report -> report.equals(worker.ranges.get(report.run())));
+        if (reports.stream().anyMatch(report -> RangeReport.blamesDisk(report.waitingFor()))) {
+            sick.onBadDisk(id, now);
+        }
         worker.silentAt = now.plus(patience);
         worker.connected = true;
         worker.capacity = capacity;
@@ -147,7 +150,9 @@ public final class Workers {
                     return new RunHealth(Phase.BROKEN, false, false, null, report.waitingFor());
                 }
                 failed |= report.phase() == Phase.FAILED;
-                waitingFor = waitingFor == null ? report.waitingFor() : waitingFor;
+                waitingFor = waitingFor == null || RangeReport.blamesDisk(report.waitingFor())
+                        ? report.waitingFor()
+                        : waitingFor;
                 peer = peer == null ? report.awaitedPeer() : peer;
                 if (id.equals(run.workers().getFirst())) {
                     phase = report.phase();

@@ -156,6 +156,7 @@ final class FakeCluster {
                     placement.nextGroup(),
                     workers.live(),
                     Set.of(),
+                    workers.sick().withBadDisks(workers.live()),
                     workers::capacity,
                     config,
                     tableRows));

@@ -1,15 +1,19 @@
 package io.freshet.mirror.contents;
 
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.mirror.runs.Run;
 import io.freshet.mirror.runs.Space;
 import io.freshet.runtime.Env;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -17,7 +21,7 @@ import java.util.function.Supplier;
 
 /**
  * Keeps the rows of one loop's views within a limit, and shares the threads that sort and merge them. Past the limit the biggest runs
- * move to a file, and at half as much again whoever adds rows has to wait.
+ * move to a file, and at half as much again whoever adds rows has to wait. A view whose rows the disk refuses is given up.
  */
 public final class RunMemory {
     private static final Duration PERIOD = Duration.ofSeconds(1);
@@ -103,6 +107,9 @@ public final class RunMemory {
 
     /** Whether such work may start. If not, the set is told to tidy when that may have changed. */
     boolean hasThread(Work kind, RunSet asker) {
+        if (asker.isGivenUp()) {
+            return false;
+        }
         if (running.getOrDefault(kind, 0) < mostAtOnce) {
             return true;
         }
@@ -111,26 +118,46 @@ public final class RunMemory {
     }
 
     /** Makes a run off the loop, in files if there is no room for about so many bytes of rows more. Each index may take as much again. */
-    void start(Work kind, long bytes, int indexes, Function<Space, Run> work, Consumer<Run> done) {
+    void start(RunSet owner, Work kind, long bytes, int indexes, Function<Space, Run> work, Consumer<Run> done) {
         boolean fits = heapBytes + reservedBytes + bytes <= limitBytes;
         Space space = new Space(env, fits ? limitBytes / 2 : limitBytes / FILE_SHARE);
         long reserved = Math.min(bytes * (1 + indexes), space.mostHeapBytes());
         reservedBytes += reserved;
         running.merge(kind, 1, Integer::sum);
-        Consumer<Run> finish = run -> {
+        Consumer<Optional<Run>> finish = made -> {
             reservedBytes -= reserved;
             running.merge(kind, -1, Integer::sum);
-            fileBytes += kind == Work.INDEX ? 0 : run.fileBytes();
-            // Its indexes would otherwise go uncounted until the views are next measured.
-            heapBytes += Math.max(0, run.heapBytes() - bytes);
-            done.accept(run);
+            if (made.isPresent()) {
+                fileBytes += kind == Work.INDEX ? 0 : made.get().fileBytes();
+                // Its indexes would otherwise go uncounted until the views are next measured.
+                heapBytes += Math.max(0, made.get().heapBytes() - bytes);
+                done.accept(made.get());
+            } else {
+                giveUp(owner);
+            }
             onProgress();
         };
         if (kind == Work.MERGE) {
-            env.offloadBulk(() -> work.apply(space), finish);
+            env.offloadBulk(() -> ifRoom(() -> work.apply(space)), finish);
         } else {
-            env.offload(() -> work.apply(space), finish);
+            env.offload(() -> ifRoom(() -> work.apply(space)), finish);
         }
+    }
+
+    private static <T> Optional<T> ifRoom(Supplier<T> work) {
+        try {
+            return Optional.of(work.get());
+        } catch (SqlException e) {
+            if (e.state() != SqlState.DISK_FULL) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    private void giveUp(RunSet set) {
+        set.giveUp();
+        env.disk().reclaimMaps();
     }
 
     private void onProgress() {
@@ -184,11 +211,15 @@ public final class RunMemory {
         List<Run> runs = chosen.stream().map(Owned::run).toList();
         chosen.forEach(owned -> owned.owner.reserve(List.of(owned.run)));
         isSpilling = true;
-        env.<List<Run>>offload(() -> Run.spill(runs, onHeap()), spilled -> {
+        env.<Optional<List<Run>>>offload(() -> ifRoom(() -> Run.spill(runs, onHeap())), spilled -> {
             isSpilling = false;
+            if (spilled.isEmpty()) {
+                giveUp(Collections.max(sets, Comparator.comparingLong(RunSet::heapBytes)));
+            }
+            List<Run> results = spilled.orElse(runs);
             for (int i = 0; i < runs.size(); i++) {
-                fileBytes += spilled.get(i).fileBytes() - runs.get(i).fileBytes();
-                chosen.get(i).owner.replace(List.of(runs.get(i)), spilled.get(i));
+                fileBytes += results.get(i).fileBytes() - runs.get(i).fileBytes();
+                chosen.get(i).owner.replace(List.of(runs.get(i)), results.get(i));
             }
             onProgress();
         });

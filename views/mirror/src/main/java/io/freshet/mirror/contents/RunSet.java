@@ -60,6 +60,7 @@ final class RunSet {
 
     private boolean isReleasing;
     private boolean isTidyDue;
+    private boolean isGivenUp;
     private int quietTicks;
 
     /** @param onProgress told when a reader that had to wait may be able to go on */
@@ -199,11 +200,12 @@ final class RunSet {
             List<IndexKey> wanted = keys;
             sorting.put(number, batches);
             sortingBytes += bytes;
-            memory.start(RunMemory.Work.SORT, bytes, wanted.size(), space -> Run.of(batches, wanted, space), run -> {
-                sorting.remove(number);
-                sortingBytes -= bytes;
-                replace(List.of(), run);
-            });
+            memory.start(
+                    this, RunMemory.Work.SORT, bytes, wanted.size(), space -> Run.of(batches, wanted, space), run -> {
+                        sorting.remove(number);
+                        sortingBytes -= bytes;
+                        replace(List.of(), run);
+                    });
         }
         if (unsorted.byteSize() > 0 && unsorted.byteSize() <= LIGHT_BYTES) {
             // Sorting the keys of the rows that remain is cheaper than merging those of all.
@@ -219,6 +221,16 @@ final class RunSet {
                                     memory.onHeap())
                             : sorted);
         }
+    }
+
+    /** There is no room for it. Its rows are still right, but no more work is done on them. */
+    void giveUp() {
+        isGivenUp = true;
+        onProgress.run();
+    }
+
+    boolean isGivenUp() {
+        return isGivenUp;
     }
 
     void reserve(List<Run> inputs) {
@@ -272,7 +284,12 @@ final class RunSet {
         } else if (memory.hasThread(kind, this)) {
             reserve(inputs);
             memory.start(
-                    kind, bytes, wanted.size(), space -> Run.merge(inputs, wanted, space), run -> replace(inputs, run));
+                    this,
+                    kind,
+                    bytes,
+                    wanted.size(),
+                    space -> Run.merge(inputs, wanted, space),
+                    run -> replace(inputs, run));
         }
     }
 

@@ -132,6 +132,11 @@ public final class ViewContents {
         return new Outlook(access, met);
     }
 
+    /** Whether the rows fit neither in memory nor on the disk, and must be let go. It is told as progress. */
+    public boolean isGivenUp() {
+        return rows.isGivenUp();
+    }
+
     RunSet runs() {
         return rows;
     }

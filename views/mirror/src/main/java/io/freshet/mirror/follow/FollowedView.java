@@ -11,6 +11,7 @@ import io.freshet.mirror.contents.Changes;
 import io.freshet.mirror.contents.Filter;
 import io.freshet.mirror.contents.KeyColumns;
 import io.freshet.mirror.contents.ViewContents;
+import io.freshet.mirror.runs.Space;
 import io.freshet.plan.Catalog;
 import io.freshet.runtime.Env;
 import io.freshet.storage.SpillingMap;
@@ -241,7 +242,16 @@ public final class FollowedView {
     }
 
     private ViewContents newContents() {
-        return new ViewContents(env, feed.memory().rows(), firstIndex, this::answerWaiting);
+        return new ViewContents(env, feed.memory().rows(), firstIndex, this::onProgress);
+    }
+
+    private void onProgress() {
+        if (allContents().anyMatch(ViewContents::isGivenUp)) {
+            feed.giveUp(this);
+            end(_ -> Space.NO_ROOM, Space.NO_ROOM);
+        } else {
+            answerWaiting();
+        }
     }
 
     void onPiece(RowBatch changes) {
@@ -372,16 +382,22 @@ public final class FollowedView {
                         .view(ref.name())
                         .filter(view -> view.id() != ref.id() && view.since() != null)
                         .isPresent();
+        end(
+                request -> outlived ? replaced(ref.name(), request.whenOutlived()) : error,
+                outlived ? replaced(ref.name(), SqlState.SNAPSHOT_TOO_OLD) : error);
+    }
+
+    private void end(Function<Request, SqlError> ofRequest, SqlError ofWatcher) {
         live = false;
         stopAwaitingRecall();
         for (Waiting entry : waiting) {
             if (!entry.request.leaves(catalog())) {
-                entry.request.fail(outlived ? replaced(ref.name(), entry.request.whenOutlived()) : error);
+                entry.request.fail(ofRequest.apply(entry.request));
             }
         }
         waiting.clear();
         if (watcher != null) {
-            watcher.onDropped(outlived ? replaced(ref.name(), SqlState.SNAPSHOT_TOO_OLD) : error);
+            watcher.onDropped(ofWatcher);
         }
     }
 

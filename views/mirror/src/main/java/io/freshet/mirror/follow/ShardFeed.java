@@ -40,6 +40,9 @@ public final class ShardFeed {
     /** Five seconds: more than a big step takes, and less than others wait before they bring their calls back to a gateway that was cut off. */
     private static final int MOST_REVIEWS_BEHIND = 25;
 
+    /** For a minute after it has had to let go of a view, calls go to their other owner. */
+    private static final int REVIEWS_WITHOUT_ROOM = 300;
+
     private final Env env;
     private final Pins pins;
     private final MirrorMemory memory;
@@ -58,6 +61,7 @@ public final class ShardFeed {
     private long confirmed;
     private long namesVersion;
     private int lastHandle;
+    private int reviewsWithoutRoom;
     private boolean waitingForDisk;
 
     /** Connects to the shard. */
@@ -113,6 +117,14 @@ public final class ShardFeed {
         }
     }
 
+    /** Lets go of a view that there is no room for. The next request fetches it afresh. */
+    void giveUp(FollowedView view) {
+        if (view.equals(byId.get(view.ref().id()))) {
+            unfollow(view);
+            reviewsWithoutRoom = REVIEWS_WITHOUT_ROOM;
+        }
+    }
+
     static void remember(LongLinkedOpenHashSet dropped, long id) {
         if (dropped.add(id) && dropped.size() > MAX_DROPS_REMEMBERED) {
             dropped.removeFirstLong();
@@ -164,10 +176,12 @@ public final class ShardFeed {
         return link.isResponsive();
     }
 
-    /** Counts a review, and says whether its subscribers would do better at another gateway: the leader is silent, or a view is far behind. */
+    /** Counts a review, and says whether its subscribers would do better at another gateway: the leader is silent, a view is far behind, or the disk is full. */
     boolean isPoorAtReview() {
+        reviewsWithoutRoom = Math.max(0, reviewsWithoutRoom - 1);
         return views().mapToInt(FollowedView::countReviewsBehind).max().orElse(0) > MOST_REVIEWS_BEHIND
-                || !isResponsive();
+                || !isResponsive()
+                || reviewsWithoutRoom > 0;
     }
 
     boolean isConfirmed(long confirmation) {

@@ -92,7 +92,12 @@ final class BlockFile implements Blocks.Writer {
     }
 
     private void flush() {
-        file.append(buffer.array(), buffer.position());
+        try {
+            file.append(buffer.array(), buffer.position());
+        } catch (DiskException e) {
+            file.close();
+            throw Space.refusal(e);
+        }
         flushed += buffer.position();
         buffer.clear();
     }

@@ -1,7 +1,12 @@
 package io.freshet.mirror.runs;
 
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.disk.DiskException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Where new runs go.
@@ -9,6 +14,12 @@ import io.freshet.runtime.disk.DiskException;
  * @param mostHeapBytes for a run's rows and indexes together. Those that may not fit go to files.
  */
 public record Space(Env env, long mostHeapBytes) {
+    /** What any work fails with that can't write its file. */
+    public static final SqlError NO_ROOM = new SqlError(
+            SqlState.DISK_FULL, "the gateway's disk is full or failing, and the view's rows don't fit in its memory");
+
+    private static final Logger LOG = LoggerFactory.getLogger(Space.class);
+
     /** Well within what an array can hold. */
     private static final long MOST_ARRAY_BYTES = 1L << 30;
 
@@ -29,7 +40,16 @@ public record Space(Env env, long mostHeapBytes) {
     }
 
     BlockFile newFile() {
-        return new BlockFile(env.disk().newFile(), this::stopNode);
+        try {
+            return new BlockFile(env.disk().newFile(), this::stopNode);
+        } catch (DiskException e) {
+            throw refusal(e);
+        }
+    }
+
+    static SqlException refusal(DiskException cause) {
+        LOG.warn("A view's rows don't fit in memory, and {}. Make room on this gateway's disk.", cause.getMessage());
+        return NO_ROOM.toException();
     }
 
     /** The reader may catch the exception, but the rows are no better for that. A node that starts again fetches them anew. */

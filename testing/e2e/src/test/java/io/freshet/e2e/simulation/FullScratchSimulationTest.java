@@ -1,0 +1,78 @@
+package io.freshet.e2e.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.runtime.config.Role;
+import io.freshet.sim.SimDisk;
+import io.freshet.sim.Simulation;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Views that fit neither a node's memory nor its disk. The simulation fails if a node throws. */
+class FullScratchSimulationTest {
+    private final Scenario scenario = new Scenario(3, 1, config -> config.withSetting("storage.memory_bytes", 1 << 20));
+    private final Simulation sim = scenario.sim;
+    private final SqlGateways sql = new SqlGateways(scenario);
+    private final SqlClient client = SqlClient.patient(sim, sql, "gateway-1");
+
+    @BeforeEach
+    void define() {
+        scenario.loaded = false;
+        run("CREATE TABLE a.docs (id int PRIMARY KEY, body text)");
+        run("CREATE MATERIALIZED VIEW neighbour AS SELECT count(*) FROM a.docs");
+    }
+
+    @Test
+    void aViewSaysThatItsWorkersDisksAreFullAndFindsTheOneWithRoom() {
+        run("INSERT INTO a.docs SELECT generate_series(1, 2000)");
+        List<SimDisk> disks = fillDisksOf(Role.WORKER);
+        run("CREATE MATERIALIZED VIEW padded AS SELECT id, repeat('x', 2000) FROM a.docs");
+        sim.runFor(ofSeconds(5));
+        assertThat(waitingFor("padded")).contains("disk is full");
+
+        disks.getLast().setScratchFull(false);
+        sim.runFor(ofSeconds(40));
+        assertThat(waitingFor("padded")).isNull();
+        assertNeighbourSoonCounts(2000);
+    }
+
+    @Test
+    void aGatewayWithoutRoomForAViewRefusesOnlyItsReaders() {
+        run("INSERT INTO a.docs SELECT generate_series(1, 2000)");
+        run("CREATE MATERIALIZED VIEW padded AS SELECT id, repeat('x', 2000) FROM a.docs");
+        List<SimDisk> disks = fillDisksOf(Role.GATEWAY);
+        assertThat(client.run("SELECT count(*) FROM padded").state()).isEqualTo("53100");
+        assertNeighbourSoonCounts(2000);
+
+        disks.forEach(disk -> disk.setScratchFull(false));
+        assertThat(run("SELECT count(*) FROM padded")).isEqualTo("2000");
+    }
+
+    private List<SimDisk> fillDisksOf(Role role) {
+        List<SimDisk> disks = sim.config().names(role).stream()
+                .map(name -> sim.node(name).disk())
+                .toList();
+        disks.forEach(disk -> disk.setScratchFull(true));
+        return disks;
+    }
+
+    private void assertNeighbourSoonCounts(int rows) {
+        sim.runFor(ofSeconds(2));
+        assertThat(run("SELECT * FROM neighbour")).isEqualTo(Integer.toString(rows));
+    }
+
+    private @Nullable String waitingFor(String view) {
+        return scenario.clients()
+                .controller()
+                .waitingFor(sql.catalog().view(view).orElseThrow().id());
+    }
+
+    private @Nullable String run(String statement) {
+        SqlClient.Answer answer = client.run(statement);
+        assertThat(answer.state()).as(answer.message()).isNull();
+        return answer.value();
+    }
+}
