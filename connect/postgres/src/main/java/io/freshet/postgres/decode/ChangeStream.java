@@ -193,7 +193,9 @@ public final class ChangeStream implements AutoCloseable {
                 return;
             } catch (SocketTimeoutException e) {
                 sendStatus(true);
-                requireSender();
+                if (!mayHaveSender()) {
+                    throw new SQLException("the stream has been cut off", SqlState.CONNECTION_FAILURE.code(), e);
+                }
             } catch (IOException e) {
                 throw new SQLException(
                         "the connection broke: " + e.getMessage(), SqlState.CONNECTION_FAILURE.code(), e);
@@ -201,17 +203,17 @@ public final class ChangeStream implements AutoCloseable {
         }
     }
 
-    private void requireSender() throws SQLException {
+    /** A server that takes no login can't be asked. One that is shutting down is waiting for this very stream. */
+    private boolean mayHaveSender() throws SQLException {
         try (Session asking = job.sessions().open(job.server(), TIMEOUT)) {
             String alive = "SELECT FROM pg_replication_slots WHERE active_pid = %d AND %s = %d"
                     .formatted(sender, Session.STARTED_AT, run);
-            if (asking.all(alive, _ -> true).isEmpty()) {
-                throw new SQLException("the stream has been cut off", SqlState.CONNECTION_FAILURE.code());
-            }
+            return !asking.all(alive, _ -> true).isEmpty();
         } catch (SQLException e) {
-            if (!Sessions.isCrowded(e)) {
-                throw e;
+            if (Sessions.isCrowded(e) || job.sessions().isShuttingDown(job.server(), e)) {
+                return true;
             }
+            throw e;
         }
     }
 

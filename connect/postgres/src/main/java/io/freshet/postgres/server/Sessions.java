@@ -17,7 +17,8 @@ import org.postgresql.Driver;
 
 /** Opens sessions, and can break them all from any thread, which ends whatever blocks in them. */
 public final class Sessions implements AutoCloseable {
-    private static final String ADMIN_SHUTDOWN = "57P01";
+    /** A server that takes longer over a step of a login counts as silent. */
+    private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(5);
 
     /** What the first statement depends on. A standby runs no query in a serializable transaction. */
     private static final String AT_LOGIN =
@@ -109,8 +110,7 @@ public final class Sessions implements AutoCloseable {
         if (SqlState.CANNOT_CONNECT_NOW.code().equals(failure.getSQLState())) {
             return true;
         }
-        // A server that has just said why it ends a session is there, however busy.
-        try (Session _ = open(server, Duration.ofSeconds(ADMIN_SHUTDOWN.equals(failure.getSQLState()) ? 5 : 1))) {
+        try (Session _ = open(server, LOGIN_TIMEOUT)) {
             return false;
         } catch (SQLException e) {
             return SqlState.CANNOT_CONNECT_NOW.code().equals(e.getSQLState());
@@ -157,7 +157,8 @@ public final class Sessions implements AutoCloseable {
         properties.setProperty("assumeMinServerVersion", "10");
         properties.setProperty("allowEncodingChanges", "true");
         properties.setProperty("tcpKeepAlive", "true");
-        properties.setProperty("socketTimeout", Long.toString(Math.min(timeout.toSeconds(), 5)));
+        properties.setProperty(
+                "socketTimeout", Long.toString(Math.min(timeout.toSeconds(), LOGIN_TIMEOUT.toSeconds())));
 
         try {
             return Objects.requireNonNull(new Driver().connect(Urls.jdbcUrl(server), properties));

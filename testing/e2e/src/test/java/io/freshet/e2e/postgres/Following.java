@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,6 +35,8 @@ final class Following implements AutoCloseable {
     final PostgresCluster servers;
     /** Where writes go. */
     PostgresServer primary;
+
+    private Supplier<TestCluster> follower = Following::freshet;
 
     Following(String name, PostgresCluster servers) {
         this.name = name;
@@ -78,7 +81,11 @@ final class Following implements AutoCloseable {
 
     /** Runs statements in one session of Freshet's, and gives the rows of the last. */
     static List<String> run(String... statements) {
-        try (Connection connection = freshet().connect(1)) {
+        return run(freshet(), statements);
+    }
+
+    static List<String> run(TestCluster cluster, String... statements) {
+        try (Connection connection = cluster.connect(1)) {
             rows(connection, "SET statement_timeout = '2min'");
             return rows(connection, statements);
         } catch (SQLException e) {
@@ -114,6 +121,12 @@ final class Following implements AutoCloseable {
                         .contains(words));
     }
 
+    /** Takes this cluster in the place of the shared one. */
+    Following by(TestCluster cluster) {
+        follower = () -> cluster;
+        return this;
+    }
+
     Connection connect(PostgresServer server) throws SQLException {
         return DriverManager.getConnection(server.jdbcUrl(name));
     }
@@ -145,7 +158,7 @@ final class Following implements AutoCloseable {
 
     /** Reads from Freshet, no earlier than every commit so far. */
     List<String> read(String query) {
-        return run("SET freshet.min_frontier = '" + positionAfterCommits() + "'", query);
+        return run(follower.get(), "SET freshet.min_frontier = '" + positionAfterCommits() + "'", query);
     }
 
     String positionAfterCommits() {
@@ -155,7 +168,7 @@ final class Following implements AutoCloseable {
 
     /** Makes a view of a query in which {@code $} stands for the source's schema. */
     void createView(String view, String query) {
-        run("CREATE MATERIALIZED VIEW " + view + " AS " + query.replace("$", name));
+        run(follower.get(), "CREATE MATERIALIZED VIEW " + view + " AS " + query.replace("$", name));
     }
 
     /** Checks that a view catches up with its query on the primary. */
@@ -165,7 +178,7 @@ final class Following implements AutoCloseable {
 
     /** A column of this source's row in {@code freshet.sources}. */
     String status(String column) {
-        return run("SELECT " + column + " FROM freshet.sources WHERE name = '" + name + "'")
+        return run(follower.get(), "SELECT " + column + " FROM freshet.sources WHERE name = '" + name + "'")
                 .getFirst();
     }
 
@@ -177,14 +190,16 @@ final class Following implements AutoCloseable {
 
     /** How many snapshots of this source have been started, by the capture nodes' logs. */
     long snapshots() {
-        return logs().filter(line -> line.contains("Taking a snapshot of source " + name + " "))
+        return logs(follower.get())
+                .filter(line -> line.contains("Taking a snapshot of source " + name + " "))
                 .count();
     }
 
     /** The tables that have been copied afresh beside the stream, by the same logs. */
     List<String> copies() {
         Pattern copying = Pattern.compile("Copying table (\\S+) of source " + name + " ");
-        return logs().flatMap(line -> copying.matcher(line).results())
+        return logs(follower.get())
+                .flatMap(line -> copying.matcher(line).results())
                 .map(found -> found.group(1))
                 .toList();
     }
@@ -203,7 +218,11 @@ final class Following implements AutoCloseable {
     }
 
     static Stream<String> logs() {
-        try (Stream<Path> files = Files.list(freshet().dir().resolve("logs"))) {
+        return logs(freshet());
+    }
+
+    private static Stream<String> logs(TestCluster cluster) {
+        try (Stream<Path> files = Files.list(cluster.dir().resolve("logs"))) {
             List<String> lines = new ArrayList<>();
             for (Path file : files.toList()) {
                 lines.addAll(Files.readAllLines(file));
@@ -216,7 +235,7 @@ final class Following implements AutoCloseable {
 
     @Override
     public void close() {
-        run("DROP SOURCE IF EXISTS " + name + " CASCADE");
+        run(follower.get(), "DROP SOURCE IF EXISTS " + name + " CASCADE");
     }
 
     private static CompletableFuture<List<PostgresCluster>> startServers() {
