@@ -5,7 +5,6 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeDetail;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -115,7 +114,7 @@ public record Reference(
     }
 
     private boolean isSucceededBy(TableDef table) {
-        return table.upstream() != null && Objects.equals(table.upstream().namesake(), relation);
+        return table.upstream() != null && table.upstream().namesakes().contains(relation);
     }
 
     /** Which of the table's visible columns one of the query's is, or -1. */

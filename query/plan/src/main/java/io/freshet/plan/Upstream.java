@@ -1,11 +1,14 @@
 package io.freshet.plan;
 
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.Hashing;
+import io.freshet.core.codec.Since;
 import io.freshet.expr.Collation;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param otherKey the places of the original's primary key, if its rows are known by something else
  * @param original null if its server did not say, or an earlier release defined it
  * @param namesake the identity of a table of an earlier release or another database, whose name it took, and which it may or may not be
+ * @param earlierNamesakes those that the namesake had in its turn, if any
  */
 public record Upstream(
         long relation,
@@ -39,7 +43,8 @@ public record Upstream(
         @Nullable String sqlName,
         @Nullable List<Integer> otherKey,
         @Nullable Original original,
-        @Nullable Long namesake) {
+        @Nullable Long namesake,
+        @Since(6) @Nullable List<Long> earlierNamesakes) {
     public static final long COPYING = Long.MAX_VALUE;
 
     /**
@@ -106,7 +111,7 @@ public record Upstream(
             @Nullable String encoding) {
         this(
                 relation, columnIds, retypes, copiedAt, replaces, heirs, collation, encoding, true, null, null, null,
-                null);
+                null, null);
     }
 
     /** The first position at which the table may be read. */
@@ -147,7 +152,8 @@ public record Upstream(
                 sqlName,
                 otherKey,
                 original,
-                namesake);
+                namesake,
+                earlierNamesakes);
     }
 
     public Upstream with(Heirs others) {
@@ -164,7 +170,8 @@ public record Upstream(
                 sqlName,
                 otherKey,
                 original,
-                namesake);
+                namesake,
+                earlierNamesakes);
     }
 
     public Upstream witnessed(Witness latest) {
@@ -197,10 +204,19 @@ public record Upstream(
                 name,
                 key,
                 known,
-                namesake);
+                namesake,
+                earlierNamesakes);
     }
 
-    public Upstream namedAfter(@Nullable Long earlier) {
+    /** The identities of all the tables whose name has come down to it, the latest first. */
+    public List<Long> namesakes() {
+        return Stream.concat(
+                        Stream.ofNullable(namesake),
+                        Stream.ofNullable(earlierNamesakes).flatMap(List::stream))
+                .toList();
+    }
+
+    public Upstream namedAfter(List<Long> namesakes) {
         return new Upstream(
                 relation,
                 columnIds,
@@ -214,6 +230,9 @@ public record Upstream(
                 sqlName,
                 otherKey,
                 original,
-                earlier);
+                namesakes.isEmpty() ? null : namesakes.getFirst(),
+                namesakes.size() > 1 && ClusterVersion.spoken() >= 6
+                        ? List.copyOf(namesakes.subList(1, namesakes.size()))
+                        : null);
     }
 }

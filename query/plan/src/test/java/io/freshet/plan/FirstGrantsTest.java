@@ -77,6 +77,7 @@ class FirstGrantsTest {
                         null,
                         null,
                         new Upstream.Original(database, oid, 0, List.of(1), 0, 0, null),
+                        null,
                         null));
     }
 

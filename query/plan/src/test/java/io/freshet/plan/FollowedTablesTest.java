@@ -44,7 +44,20 @@ class FollowedTablesTest {
                         .isStale(plan))
                 .isTrue();
         assertThat(having(wider.with(new Upstream(
-                                1, ids, 0, 0, false, Upstream.Heirs.NONE, null, null, null, null, null, null, null)))
+                                1,
+                                ids,
+                                0,
+                                0,
+                                false,
+                                Upstream.Heirs.NONE,
+                                null,
+                                null,
+                                null,
+                                null,
+                                null,
+                                null,
+                                null,
+                                null)))
                         .isStale(plan))
                 .isFalse();
     }

@@ -225,17 +225,8 @@ public final class Schema {
         Known known = byOid.get(table.published().oid());
         Upstream.Original last = known == null ? null : known.table().original();
         List<String> key = table.published().otherKey();
-        Long namesake = Optional.ofNullable(
-                        lastDefinitionOf(table.published(), table.table().name()))
-                .flatMap(before -> foreign.contains(before.id())
-                        ? Optional.of(before.relation())
-                        : Optional.ofNullable(before.upstream()).map(Upstream::namesake))
-                .or(() -> naming.lostHolderOf(table.table().name()))
-                .filter(relation ->
-                        !shared.contains(relation) && relation != table.table().relation())
-                .orElse(null);
         return table.with(table.upstream()
-                .namedAfter(namesake)
+                .namedAfter(namesakesOf(table))
                 .describing(
                         table.published().sqlName(),
                         key == null ? null : placesOf(key, table.table().columns()),
@@ -249,6 +240,23 @@ public final class Schema {
                                         saltInUse(),
                                         source.resyncs(),
                                         last == null ? null : last.witness())));
+    }
+
+    private List<Long> namesakesOf(Followed table) {
+        TableDef before = lastDefinitionOf(table.published(), table.table().name());
+        List<Long> namesakes = new ArrayList<>();
+        if (before != null && foreign.contains(before.id())) {
+            namesakes.add(before.relation());
+        }
+        if (before != null && before.upstream() != null) {
+            namesakes.addAll(before.upstream().namesakes());
+        }
+        if (namesakes.isEmpty()) {
+            naming.lostHolderOf(table.table().name()).ifPresent(namesakes::add);
+        }
+        namesakes.removeIf(relation ->
+                shared.contains(relation) || relation == table.table().relation());
+        return namesakes;
     }
 
     private static List<Integer> numbersOf(Layout.Table table) {

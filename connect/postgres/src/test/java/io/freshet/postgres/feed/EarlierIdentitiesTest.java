@@ -233,6 +233,23 @@ class EarlierIdentitiesTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"false, 1", "true, 0"})
+    void reattachingBringsBackGrantsFromBeforeSeveralMovesUnlessTheyWereRevoked(boolean revoked, int grants) {
+        restore(in("one", 10, "t k"));
+        run("GRANT SELECT ON s.t TO PUBLIC");
+        restore(in("two", 10, "t k"));
+        if (revoked) {
+            run("REVOKE SELECT ON s.t FROM PUBLIC");
+        }
+        restore(in("three", 10, "t k"));
+        restore(in("four", 10, "t k"));
+        restore(in("four", 10, "t k x"));
+
+        reattach();
+        assertThat(granted()).hasSize(grants);
+    }
+
+    @ParameterizedTest
     @CsvSource({"one, 10, old k; t k, old, old", "two, 10, t k; u k, fails,", "two, 10, t k, t,", "two, 20, t k, t,"})
     void aResyncKeepsGrantsOnlyWithTablesThatItRecognizes(
             String database, long firstOid, String tables, String read, @Nullable String granted) {
@@ -440,6 +457,7 @@ class EarlierIdentitiesTest {
                                 0,
                                 false,
                                 Upstream.Heirs.NONE,
+                                null,
                                 null,
                                 null,
                                 null,

@@ -9,6 +9,7 @@ import io.freshet.plan.InlinedQuery;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.Premise;
 import io.freshet.plan.TableDef;
+import io.freshet.plan.Upstream;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.access.Privilege;
 import io.freshet.plan.access.RoleChange;
@@ -93,13 +94,19 @@ final class SourceBinder {
                     Objects.requireNonNullElse(view.failure(), "materialized view " + view.name() + " is reattached"));
         }
         for (TableDef table : catalog.tablesOf(statement.name())) {
-            Long earlier = table.upstream() == null ? null : table.upstream().namesake();
-            if (earlier == null || catalog.tableOfRelation(earlier).isPresent()) {
+            Upstream upstream = table.upstream();
+            if (upstream == null) {
                 continue;
             }
+            List<Long> gone = upstream.namesakes().stream()
+                    .filter(earlier -> catalog.tableOfRelation(earlier).isEmpty())
+                    .toList();
             for (RoleDef role : catalog.roles().all()) {
-                List<Privilege> held = role.grants().get(earlier);
-                if (held != null) {
+                List<Privilege> held = gone.stream()
+                        .flatMap(earlier -> role.grants().getOrDefault(earlier, List.of()).stream())
+                        .distinct()
+                        .toList();
+                if (!held.isEmpty()) {
                     changes.add(new CatalogChange.ChangeRole(
                             new RoleChange.SetPrivileges(role.id(), List.of(catalog.relationOf(table)), held, true)));
                     notices.add("role " + role.name() + " has its grants on " + table.qualifiedName() + " again");
