@@ -24,8 +24,16 @@ On 16 and 17, `pg_dump` reads a sequence by name, so every table's owner had a g
 The hold counted as installed once `take()` existed, and that was made before the triggers. A role with `CREATE` and without `TRIGGER` got an error, and left `hold = true` with nothing held.
 Now the privileges are checked first, `take()` comes last, and a first installation that fails removes what it made.
 
+## A hold with two owners
+
+A superuser could extend another role's hold to a table on which that role has no `TRIGGER`. That function stayed the superuser's, and if it then passed to a third role, the table's commits went on without the hold.
+Reading for that showed worse: the trigger's condition calls a function of the first role's, as each writer.
+
+`INSTALL HOLD` now removes such a hold and installs its own role's, so there is again one owner. It does the same when it finds a trigger's function that has passed to another role.
+Moments go without the hold for as long as that takes. `HoldTest.aHoldThatItsOwnerCouldNotExtendIsReplacedAndThenMovesAsOne` shows both.
+
+An earlier try took such a function back instead. That made the other role's body run as the superuser, as a model testing it found (`security/installing-the-hold-gives-a-roles-function-to-a-superuser`).
+
 ## What is left
 
-A superuser may extend another role's hold to a table on which that role has no `TRIGGER`. That function stays the superuser's. If it then passes to a third role, that table's commits go on without the hold.
-We once had `INSTALL HOLD` take such a function back. That made the other role's body run as the superuser, as a model testing it found (`security/installing-the-hold-gives-a-roles-function-to-a-superuser`), so it was undone.
 A gate of release 0.2.0 is a table, and keeps its grants until `REMOVE HOLD`.

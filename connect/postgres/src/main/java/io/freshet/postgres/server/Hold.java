@@ -134,6 +134,19 @@ public record Hold(PostgresSourceDef source, long owner) {
                 AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgfoid = p.oid AND NOT has_table_privilege(relowner, tgrelid, 'TRIGGER'))
             ) objects(what, owner) WHERE oid = '%1$s.gate'::regclass AND owner <> relowner""";
 
+    /**
+     * Whether the hold has, or would get, parts that can't belong to one role, and this role can put its own in its place. The gate's owner
+     * would run code as the writers of a table that it has no right to, and another owner's function may not reach the gate.
+     */
+    private static final String IS_SPLIT = """
+            SELECT FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace, LATERAL (
+              SELECT bool_and(has_table_privilege(relowner, id, 'TRIGGER')) AS its, bool_and(has_table_privilege(id, 'TRIGGER')) AS own
+              FROM unnest(%2$s) id) rights
+            WHERE relname = 'gate' AND nspname = '%1$s'
+              AND own AND pg_has_role(nspowner, 'USAGE') AND has_database_privilege(current_database(), 'CREATE')
+              AND (NOT its OR EXISTS (SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+                                      WHERE pronamespace = n.oid AND NOT pg_has_role(proowner, relowner, 'USAGE')))""";
+
     private static final String FORBIDDEN = """
             SELECT oid::regclass FROM pg_class c WHERE oid = ANY (%s) AND NOT has_table_privilege(oid, 'TRIGGER')
               AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND starts_with(tgname, '%s_'))""";
@@ -199,6 +212,9 @@ public record Hold(PostgresSourceDef source, long owner) {
             throw new SQLException(
                     "permission denied for table " + String.join(", ", forbidden),
                     SqlState.INSUFFICIENT_PRIVILEGE.code());
+        }
+        if (!primary.all(IS_SPLIT.formatted(schema(), tables), _ -> true).isEmpty()) {
+            remove(primary);
         }
         boolean isNew = !primary.one(PATIENCE + "; SELECT " + isInstalled(), row -> row.getBoolean(1));
         primary.execute("BEGIN; " + GATE.formatted(schema(), removal()));

@@ -153,6 +153,32 @@ class HoldTest {
     }
 
     @Test
+    void aHoldThatItsOwnerCouldNotExtendIsReplacedAndThenMovesAsOne() throws Exception {
+        Hold hold = holdFor("split_source");
+        try (Session session = new Session(PostgresServer.shared().newDatabase(), _ -> {})) {
+            session.execute("""
+                    CREATE ROLE split_source; CREATE ROLE split_owner; CREATE ROLE split_admin SUPERUSER; CREATE ROLE split_heir;
+                    GRANT CREATE ON DATABASE %s TO split_owner; CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE own (id int PRIMARY KEY);
+                    ALTER TABLE own OWNER TO split_owner; CREATE PUBLICATION p FOR TABLE own; SET ROLE split_owner""".formatted(session.<String>one("SELECT current_database()", row -> row.getString(1))));
+            hold.install(session, Publication.describe(session, "p").layout());
+            session.execute("SET ROLE split_admin; ALTER PUBLICATION p ADD TABLE t");
+            Layout layout = Publication.describe(session, "p").layout();
+            hold.install(session, layout);
+            session.execute("RESET ROLE; REASSIGN OWNED BY split_admin TO split_heir");
+
+            assertThat(writeLocksTheGate(session, hold)).isTrue();
+            assertThat(session.all("SELECT FROM pg_proc WHERE proowner = 'split_owner'::regrole", _ -> true))
+                    .isEmpty();
+
+            String function = session.one(
+                    "SELECT tgfoid::regproc FROM pg_trigger WHERE tgrelid = 't'::regclass", row -> row.getString(1));
+            session.execute("DELETE FROM t; ALTER FUNCTION " + function + " OWNER TO split_owner");
+            hold.install(session, layout);
+            assertThat(writeLocksTheGate(session, hold)).isTrue();
+        }
+    }
+
+    @Test
     void aSuperuserWhoInstallsAgainTakesOverNoThirdRolesFunction() throws Exception {
         Hold hold = holdFor("third_source");
         try (Session session = new Session(PostgresServer.shared().newDatabase(), _ -> {})) {
