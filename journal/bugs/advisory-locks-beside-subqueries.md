@@ -17,6 +17,6 @@ For the last, no call may be part of a table's own filter. That also lets a tran
 
 **Cost.** Such a query holds its input in memory. As in PostgreSQL, it no longer sees what was committed while it waited for a lock.
 
-**Left.** Input of over a 32nd of the gateway's heap, or 256 MB, is still read anew for each run. A call below an inner join is made for all its rows, whatever the limit above.
+**Left.** Input of over a 32nd of the gateway's heap, or 256 MB, is still read anew for each run.
 
-The next test found that a correlated `EXISTS` and a `UNION ALL` under a limit took every row's lock (`wrong/advisory-lock-in-exists-or-a-union-takes-other-rows`). On tables 0.4.0 had refused both. The first is refused again. A try at refusing the second missed its plan, so that is open.
+The next test found [more of the kind](advisory-lock-in-exists-or-a-union-takes-other-rows.md).

@@ -20,6 +20,9 @@ import java.util.stream.Stream;
 public final class HostedCalls {
     public static final String NAME = "$hosted";
 
+    /** Follows the name of a function that has an effect. */
+    private static final String ACTING = "!";
+
     private static final Map<Datum, Host> HOSTS = Collections.synchronizedMap(new WeakHashMap<>());
     private static final AtomicLong LAST_HANDLE =
             new AtomicLong(ProcessHandle.current().pid() << Integer.SIZE);
@@ -48,9 +51,14 @@ public final class HostedCalls {
                 type);
     }
 
+    /** The same for a function that has an effect. Until its host has made the call, its value is an error. */
+    public static Expr actingCall(Expr handle, String function, List<Expr> arguments, SqlType type) {
+        return call(handle, function + ACTING, arguments, type);
+    }
+
     /** The function that such a call asks for. */
     public static String functionOf(Expr.Call call) {
-        return ((Expr.Literal) call.children().get(1)).value().text();
+        return labelOf(call).replace(ACTING, "");
     }
 
     /** Whether an expression can be computed only in this process. */
@@ -60,13 +68,23 @@ public final class HostedCalls {
                 part -> part instanceof Expr.Call call && call.name().equals(NAME));
     }
 
-    /** Whether it calls one of the session's functions. Those go by their names, and the catalog's by their signatures. */
-    public static boolean mayActIn(Expr expression) {
-        return Exprs.anyMatch(
-                expression,
-                part -> part instanceof Expr.Call call
-                        && call.name().equals(NAME)
-                        && !functionOf(call).contains("("));
+    /** Whether this very expression is an {@link #actingCall}. */
+    public static boolean acts(Expr expression) {
+        return expression instanceof Expr.Call call
+                && call.name().equals(NAME)
+                && labelOf(call).endsWith(ACTING);
+    }
+
+    public static boolean actIn(Expr expression) {
+        return Exprs.anyMatch(expression, HostedCalls::acts);
+    }
+
+    /** A condition that asks for no call: it is also true while it waits for one. */
+    public static Expr mayHold(Expr condition) {
+        return new Expr.Case(
+                List.of(new Expr.When(new Expr.IsNull(Exprs.errorOf(condition)), condition)),
+                Exprs.TRUE,
+                SqlType.BOOLEAN);
     }
 
     static void define(Library library) {
@@ -74,8 +92,12 @@ public final class HostedCalls {
                 NAME + "(int8, any...) text",
                 a -> a.remembered(a.get(0), HostedCalls::host)
                         .call(
-                                a.text(1),
+                                a.text(1).replace(ACTING, ""),
                                 IntStream.range(2, a.count()).mapToObj(a::get).toList()));
+    }
+
+    private static String labelOf(Expr.Call call) {
+        return ((Expr.Literal) call.children().get(1)).value().text();
     }
 
     private static Host host(Datum handle) {

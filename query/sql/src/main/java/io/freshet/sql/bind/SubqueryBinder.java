@@ -12,8 +12,6 @@ import io.freshet.expr.function.HostedCalls;
 import io.freshet.expr.resolve.CastContext;
 import io.freshet.plan.AggregateCall;
 import io.freshet.sql.ast.Query;
-import io.freshet.sql.bound.Effect;
-import io.freshet.sql.bound.SessionCall;
 import io.freshet.sql.rel.ColumnIds;
 import io.freshet.sql.rel.Conditions;
 import io.freshet.sql.rel.Extension;
@@ -36,19 +34,10 @@ final class SubqueryBinder {
     }
 
     Expr exists(Query query) {
-        int earlierCalls = context.sessionCalls().size();
         Selection selection = new QueryBinder(context).bind(query, scope);
         Rel rows = selection.settle(context).forExistence(context);
         // No call is made for the rows after the first.
-        boolean mayAct = context.sessionCalls().stream()
-                .skip(earlierCalls)
-                .anyMatch(call -> call.name().equals(SessionCall.ON_DEMAND));
-        if (mayAct
-                && context.effects.kinds().contains(Effect.ACTS)
-                && !rows.free().isEmpty()) {
-            throw SqlException.unsupported("a function of the session that acts, in a correlated EXISTS,");
-        }
-        Expr exists = exists(mayAct ? firstOf(rows) : rows, Exprs.TRUE);
+        Expr exists = exists(rows.acts() && rows.free().isEmpty() ? firstOf(rows) : rows, Exprs.TRUE);
         if (!context.mayGroup(scope)) {
             return exists;
         }
@@ -153,7 +142,7 @@ final class SubqueryBinder {
 
     /** The value is computed for each outer row, unless it may act and is the same for all. */
     private Expr scalar(Rel rows, Expr value) {
-        if (HostedCalls.mayActIn(value)
+        if (HostedCalls.actIn(value)
                 && rows.free().isEmpty()
                 && Exprs.columns(value).stream().allMatch(rows.columnSet()::get)) {
             Column once = context.ids.freshFor(value);

@@ -41,11 +41,12 @@ final class SystemCalls {
             return context.sessionCall(new SessionCall(schema, name.name(), arguments, function.result()));
         }
         context.requireSession(name + "()");
-        return HostedCalls.call(
-                handle(SessionCall.ON_DEMAND),
-                name.name(),
-                Lists.concat(List.of(Exprs.int4(context.sessionCalls().size())), arguments),
-                function.result());
+        Expr handle = handle(SessionCall.ON_DEMAND);
+        List<Expr> numbered =
+                Lists.concat(List.of(Exprs.int4(context.sessionCalls().size())), arguments);
+        return function.acts()
+                ? HostedCalls.actingCall(handle, name.name(), numbered, function.result())
+                : HostedCalls.call(handle, name.name(), numbered, function.result());
     }
 
     private static Effect effectOf(String name, SystemObjects.SessionFunction function) {

@@ -13,6 +13,7 @@ import io.freshet.plan.JoinKind;
 import io.freshet.plan.Plan;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.UniqueKey;
+import io.freshet.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -46,7 +47,26 @@ final class DependentJoins {
         if (kind == JoinKind.INNER && inner.dependsOn(outer.columnSet()) && readsNoTable(inner)) {
             return applyToOuter(inner).filter(condition);
         }
-        Unnested unnested = unnest(inner);
+        if (inner.acts() && inner.dependsOn(outer.columnSet()) && outer.canBeRepeated()) {
+            return joinEach(kind, inner, condition);
+        }
+        return join(kind, unnest(inner), condition);
+    }
+
+    /** Equal outer rows are told apart, so that each makes its own calls. */
+    private Rel joinEach(JoinKind kind, Rel inner, Expr condition) {
+        Column place = ids.fresh(SqlType.INT8);
+        Rel numbered = outer.window(
+                outer.keep(inner.free()).columns(),
+                List.of(),
+                List.of(new WindowCall.Rank(WindowCall.Ranking.ROW_NUMBER)),
+                List.of(place));
+        DependentJoins each = new DependentJoins(numbered, numbered, guard, ids);
+        return each.join(kind, each.unnest(inner.filter(Conditions.isNotNull(place))), condition)
+                .keep(Lists.concat(outer.columns(), inner.columns()));
+    }
+
+    private Rel join(JoinKind kind, Unnested unnested, Expr condition) {
         return outer.join(kind, unnested.rel(), Exprs.and(Lists.append(unnested.conditions(), condition)));
     }
 
@@ -94,8 +114,10 @@ final class DependentJoins {
         Rel rows = subquery.rows();
         if (subquery.kind() == Subquery.Kind.EXISTS) {
             Column found = ids.fresh(SqlType.BOOLEAN);
-            Rel any = rows.filter(Conditions.forFilter(subquery.value(), rows))
-                    .aggregate(List.of(Exprs.TRUE), List.of(), List.of(found));
+            Rel matches = rows.filter(Conditions.forFilter(subquery.value(), rows));
+            Rel any = subquery.actsForEachOuterRow()
+                    ? matches.topK(List.of(), List.of(), 0, 1, null).project(List.of(Exprs.TRUE), List.of(found))
+                    : matches.aggregate(List.of(Exprs.TRUE), List.of(), List.of(found));
             return finish(leftJoin(any), Conditions.isNotNull(found), result);
         }
         if (rows.equals(Rel.UNIT)) {

@@ -37,6 +37,7 @@ final class Lifter {
             return Optional.of(new Unnested(rel, List.of()));
         }
         return switch (rel.step()) {
+            case Step _ when rel.acts() -> Optional.empty();
             case Step.Filter(Rel input, Expr predicate) -> lift(input).map(lifted -> filter(lifted, predicate));
             case Step.Join join when join.kind() == JoinKind.INNER -> innerJoin(join);
             case Step step when step.expressions().stream().anyMatch(this::isCorrelated) -> Optional.empty();

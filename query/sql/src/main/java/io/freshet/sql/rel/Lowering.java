@@ -64,7 +64,7 @@ final class Lowering {
     private static Plan project(Plan input, List<Expr> outputs) {
         if (input instanceof Plan.Project inner
                 && (picksColumns(outputs) || picksColumns(inner.outputs()))
-                && inner.outputs().stream().noneMatch(HostedCalls::mayActIn)) {
+                && inner.outputs().stream().noneMatch(HostedCalls::actIn)) {
             return new Plan.Project(inner.input(), Lists.map(outputs, e -> Exprs.substitute(e, inner.outputs())));
         }
         return new Plan.Project(input, outputs);

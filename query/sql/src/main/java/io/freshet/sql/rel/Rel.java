@@ -7,6 +7,7 @@ import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.function.Conversions;
+import io.freshet.expr.function.HostedCalls;
 import io.freshet.plan.AggregateCall;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.JoinKind;
@@ -33,6 +34,7 @@ public final class Rel {
     private final BitSet notNull;
     private final int size;
     private final int depth;
+    private final boolean acts;
 
     private Rel(Step step, List<Column> columns, BitSet notNull) {
         this.step = step;
@@ -53,6 +55,8 @@ public final class Rel {
                     "query needs more than " + MAX_SIZE + " operators, or more than " + MAX_DEPTH + " levels of them");
         }
         this.size = (int) operators;
+        this.acts = inputs.stream().anyMatch(Rel::acts)
+                || step.expressions().stream().anyMatch(HostedCalls::actIn);
     }
 
     /** A leaf is more than a scan if it stands for a plain view. */
@@ -121,6 +125,11 @@ public final class Rel {
     /** Whether a plan may hold it twice: not a recursion's own rows, nor so much that doubling it would near the limit. */
     boolean canBeRepeated() {
         return size < MAX_SIZE / 16 && !readsRecursion();
+    }
+
+    /** Whether its operators call a function that has an effect. */
+    public boolean acts() {
+        return acts;
     }
 
     boolean readsRecursion() {

@@ -114,7 +114,7 @@ public final class Subqueries {
         for (Expr conjunct : nested.getOrDefault(true, List.of())) {
             Expr tested = conjunct instanceof Expr.Not(Expr operand) ? operand : conjunct;
             Subquery subquery = find(tested);
-            if (subquery != null && subquery.kind() == Subquery.Kind.EXISTS) {
+            if (subquery != null && subquery.kind() == Subquery.Kind.EXISTS && !subquery.actsForEachOuterRow()) {
                 JoinKind kind = tested.equals(conjunct) ? JoinKind.SEMI : JoinKind.ANTI;
                 rel = attachOperands(rel, base, subquery);
                 rel = joins(rel, base).test(kind, subquery.rows(), subquery.value());

@@ -48,4 +48,9 @@ public record Subquery(Kind kind, Rel rows, Expr value, Expr guard) {
         return Exprs.conjuncts(expression).stream()
                 .anyMatch(part -> Exprs.canFail(part) && ColumnIds.uses(part, outer));
     }
+
+    /** Whether each outer row has its own calls with an effect. */
+    boolean actsForEachOuterRow() {
+        return rows.acts() && !rows.free().isEmpty();
+    }
 }

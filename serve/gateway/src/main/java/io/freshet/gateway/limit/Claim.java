@@ -30,6 +30,10 @@ public final class Claim implements AutoCloseable {
         return TAKEN.get();
     }
 
+    public synchronized long bytes() {
+        return bytes;
+    }
+
     /** Claims this much in all, if there is room or {@linkplain RevocableClaim some can be made}. Shrinking never fails. */
     public synchronized boolean tryResize(long wanted) {
         if (tryResize(wanted, SHARED_BYTES)) {

@@ -32,6 +32,7 @@ public final class KeptInputs {
     private final Map<Integer, Kept> kept = new TreeMap<>();
 
     private @Nullable CompiledQuery repeated;
+    private long keptBytes;
 
     private KeptInputs() {}
 
@@ -43,6 +44,12 @@ public final class KeptInputs {
     public void expect(@Nullable CompiledQuery query) {
         repeated = query;
         kept.clear();
+    }
+
+    /** Runs the query once, and then gives back the memory that it has claimed, but for the rows that are kept. */
+    public <T> CompletableFuture<T> tryOut(Job job, Supplier<CompletableFuture<T>> run) {
+        long others = job.memory().bytes() - keptBytes;
+        return Futures.andFinally(run.get(), () -> job.memory().tryResize(others + keptBytes));
     }
 
     CompletableFuture<List<Answer>> open(Job job, CompiledQuery query, Supplier<CompletableFuture<List<Answer>>> read) {
@@ -82,6 +89,7 @@ public final class KeptInputs {
                         expect(null);
                     } else {
                         job.memory().add(bytes[0]);
+                        keptBytes += bytes[0];
                     }
                     return inputs;
                 })

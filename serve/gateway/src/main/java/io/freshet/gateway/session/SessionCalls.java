@@ -164,10 +164,13 @@ final class SessionCalls {
                     .map(value -> Evaluator.compile(value).value(bindings))
                     .toList());
         }
-        return reads.select(job, trial.planned(), bindings)
-                .thenApply(RowCursor::new)
-                .thenCompose(
-                        rows -> Futures.andFinally(rows.read(job, RowCursor.ALL, _ -> {}, Futures::done), rows::close));
+        return KeptInputs.of(job)
+                .tryOut(
+                        job,
+                        () -> reads.select(job, trial.planned(), bindings)
+                                .thenApply(RowCursor::new)
+                                .thenCompose(rows -> Futures.andFinally(
+                                        rows.read(job, RowCursor.ALL, _ -> {}, Futures::done), rows::close)));
     }
 
     private CompletableFuture<Execution> callAll(boolean trial) {

@@ -4,6 +4,7 @@ import io.freshet.core.SqlException;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.function.HostedCalls;
 import io.freshet.expr.resolve.Resolver;
 import io.freshet.gateway.system.Demands;
 import io.freshet.plan.ColumnUse;
@@ -60,7 +61,7 @@ final class ActingCalls {
             default -> List.of();
         };
         rows.forEach(row -> IntStream.range(0, row.size())
-                .filter(column -> !read.get(column) && acts(row.get(column)))
+                .filter(column -> !read.get(column) && HostedCalls.actIn(row.get(column)))
                 .forEach(unread::set));
         BitSet needed = (BitSet) read.clone();
         needed.or(unread);
@@ -99,10 +100,12 @@ final class ActingCalls {
             List<Expr> conjuncts = Exprs.conjuncts(filter.predicate());
             input = new Plan.Filter(
                     input,
-                    Exprs.and(conjuncts.stream().filter(each -> !acts(each)).toList()));
+                    Exprs.and(conjuncts.stream()
+                            .filter(each -> !HostedCalls.actIn(each))
+                            .toList()));
             plan = new Plan.Filter(
                     input,
-                    Exprs.and(conjuncts.stream().filter(ActingCalls::acts).toList()));
+                    Exprs.and(conjuncts.stream().filter(HostedCalls::actIn).toList()));
         }
         Map<Expr, Expr> numbered = new HashMap<>();
         for (Expr call : calls) {
@@ -123,14 +126,21 @@ final class ActingCalls {
 
     private Plan underLimits(Plan node) {
         Plan plan = node.mapInputs(this::underLimits);
-        return plan instanceof Plan.TopK top && top.limit() != Plan.TopK.NO_LIMIT
-                ? plan.mapInputs(input ->
-                        lazily(input, top.partition(), top.order(), Exprs.int8(top.offset()), Exprs.int8(top.limit())))
-                : plan;
+        if (!(plan instanceof Plan.TopK top) || top.limit() == Plan.TopK.NO_LIMIT) {
+            return plan;
+        }
+        Plan first =
+                lazily(top.input(), top.partition(), top.order(), Exprs.int8(top.offset()), Exprs.int8(top.limit()));
+        return first.equals(top.input())
+                ? top
+                : new Plan.TopK(first, top.partition(), top.order(), top.offset(), Plan.TopK.NO_LIMIT, top.numbered());
     }
 
     /** The rows that pass a condition or may yet are put in order, and only those that the limit takes depend on it. */
     private Plan lazily(Plan plan, List<Integer> partition, List<SortKey> order, Expr offset, Expr limit) {
+        if (limit instanceof Expr.Literal none && none.value().isNull()) {
+            return plan;
+        }
         Hoisted hoisted = Hoisted.of(plan);
         Plan input = hoisted.rows();
         Expr acting = hoisted.condition();
@@ -138,9 +148,7 @@ final class ActingCalls {
         List<Expr> keys = Stream.concat(partition.stream(), order.stream().map(SortKey::column))
                 .map(outputs::get)
                 .toList();
-        if (!acts(acting)
-                || keys.stream().anyMatch(ActingCalls::acts)
-                || (limit instanceof Expr.Literal none && none.value().isNull())) {
+        if (!hoisted.waits(acting) || keys.stream().anyMatch(hoisted::waits)) {
             return plan;
         }
         int width = input.types().size();
@@ -149,7 +157,7 @@ final class ActingCalls {
                 new SortKey(width + partition.size() + ranking.size(), key.descending(), key.nullsFirst())));
         Plan ranked = new Plan.Window(
                 new Plan.Project(
-                        new Plan.Filter(input, when(new Expr.IsNull(Exprs.errorOf(acting)), acting, Exprs.TRUE)),
+                        hoisted.candidates(),
                         Stream.concat(columnsOf(input).stream(), keys.stream()).toList()),
                 IntStream.range(width, width + partition.size()).boxed().toList(),
                 ranking,
@@ -162,11 +170,7 @@ final class ActingCalls {
                 new Plan.Filter(ranked, when(resolver.operator(">", place, limit), Exprs.FALSE, acting)), outputs);
     }
 
-    static boolean acts(Expr expr) {
-        return Exprs.anyMatch(expr, Demands::acts);
-    }
-
-    private static boolean isOneRow(Plan plan) {
+    static boolean isOneRow(Plan plan) {
         return plan instanceof Plan.Values values && values.rows().size() == 1;
     }
 
@@ -175,11 +179,11 @@ final class ActingCalls {
         return new Plan.Values(input.types(), List.of());
     }
 
-    private static Expr when(Expr condition, Expr result, Expr otherwise) {
-        return new Expr.Case(List.of(new Expr.When(condition, result)), otherwise, SqlType.BOOLEAN);
+    static Expr when(Expr condition, Expr result, Expr otherwise) {
+        return new Expr.Case(List.of(new Expr.When(condition, result)), otherwise, result.type());
     }
 
-    private static Expr columnOf(Plan plan, int place) {
+    static Expr columnOf(Plan plan, int place) {
         return new Expr.Column(place, plan.types().get(place));
     }
 

@@ -11,7 +11,6 @@ import io.freshet.expr.resolve.Resolver;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.settings.Setting;
-import io.freshet.sql.bound.SystemObjects.SessionFunction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -41,20 +40,11 @@ public final class Demands {
         return job.local(Demands.class, Demands::new);
     }
 
-    /** Whether this is a call on demand that has an effect. */
-    public static boolean acts(Expr expr) {
-        return expr instanceof Expr.Call call
-                && functionOf(call)
-                        .flatMap(name -> SystemFunctions.signature(
-                                "pg_catalog", name, call.arguments().size() - PLACE - 1))
-                        .filter(SessionFunction::acts)
-                        .isPresent();
-    }
-
-    /** Whether it is also one that is not the same when it is made twice. */
+    /** Whether this is a call that is not the same when it is made twice. */
     public static boolean isCounted(Expr expr) {
         return expr instanceof Expr.Call call
-                && functionOf(call).filter(LockFunctions::isCounted).isPresent();
+                && HostedCalls.acts(call)
+                && LockFunctions.isCounted(HostedCalls.functionOf(call));
     }
 
     /** The call, made once for each value of a bigint as well. */
@@ -64,12 +54,6 @@ public final class Demands {
         long place = ((Expr.Literal) arguments.get(PLACE)).value().word();
         arguments.set(PLACE, resolver.operator("+", Exprs.int8(place << Integer.SIZE), number));
         return new Expr.Call(call.name(), arguments, call.type());
-    }
-
-    private static Optional<String> functionOf(Expr.Call call) {
-        return call.name().equals(HostedCalls.NAME) && call.arguments().get(1) instanceof Expr.Literal name
-                ? Optional.of(name.value().text())
-                : Optional.empty();
     }
 
     Datum handle() {

@@ -206,13 +206,33 @@ class ActivityTest {
             SELECT k, (SELECT pg_try_advisory_lock(#, k) FROM $ WHERE k = 1) FROM $; 1
             SELECT (SELECT pg_try_advisory_lock(#, k)) FROM $; 1 2 2 3
             SELECT CASE WHEN k > 5 THEN (SELECT pg_try_advisory_lock(#, 3)) END FROM $; ''
+            SELECT k FROM $ WHERE pg_try_advisory_lock(#, k + 3) UNION ALL SELECT k FROM $ WHERE pg_try_advisory_lock(#, k) LIMIT 1; 4
+            SELECT k FROM $ WHERE pg_try_advisory_lock(#, 9) UNION ALL SELECT k FROM $ WHERE pg_try_advisory_lock(#, k) LIMIT 2; 1 2
+            SELECT 0 UNION ALL SELECT k FROM $ WHERE pg_try_advisory_lock(#, k) LIMIT 1; ''
+            SELECT pg_try_advisory_lock(#, 1) UNION ALL SELECT pg_try_advisory_lock(#, 2) LIMIT 1; 1
+            SELECT (SELECT pg_try_advisory_lock(#, k) FROM $ LIMIT 1); 1
+            SELECT k FROM (SELECT k FROM $ WHERE pg_try_advisory_lock(#, k)) s JOIN @ ON n = k LIMIT 1; 2
+            SELECT n FROM @ WHERE n = 2 AND EXISTS (SELECT FROM $ WHERE k = n AND pg_try_advisory_lock(#, k)); 2
+            SELECT n FROM @ WHERE EXISTS (SELECT FROM $ WHERE k = n AND pg_try_advisory_lock(#, k)); 2 3 3
+            SELECT n FROM @ WHERE EXISTS (SELECT FROM $ WHERE k < n AND pg_try_advisory_lock(#, n)); 2 3 3 4
+            SELECT n FROM @ WHERE EXISTS (SELECT FROM $ WHERE k = n AND pg_try_advisory_lock(#, 11 - k)) LIMIT 1; 8
+            SELECT n FROM @ WHERE NOT EXISTS (SELECT FROM $ WHERE k = n AND pg_try_advisory_lock(#, k + 6)) LIMIT 1; 8
+            SELECT n FROM @ WHERE n - 1 IN (SELECT k FROM $ WHERE k = n - 1 AND pg_try_advisory_lock(#, k)) LIMIT 1; 1
+            SELECT CASE WHEN n = 2 THEN EXISTS (SELECT FROM $ WHERE k = n AND pg_try_advisory_lock(#, k)) END FROM @; 2
+            SELECT (SELECT count(*) FROM $ WHERE k = n AND pg_try_advisory_lock(#, k)) FROM @; 2 2 3 3
+            SELECT (SELECT count(*) FROM $ WHERE k = n AND pg_try_advisory_lock(#, k)) FROM @ LIMIT 1; 2 2
+            SELECT k FROM @, LATERAL (SELECT k FROM $ WHERE k = n AND pg_try_advisory_lock(#, k) LIMIT 1) l WHERE n = 2; 2
+            SELECT k FROM @, LATERAL (SELECT k FROM $ WHERE k = n AND pg_try_advisory_lock(#, k) LIMIT 1) l LIMIT 1; 2
+            SELECT k, (SELECT count(*) FROM @ WHERE n < k) FROM $ WHERE pg_try_advisory_lock(#, k) LIMIT 1; 1
             """)
     void aQueryTakesEachLockThatItsRowsCallForAndNoOther(String query, String held) throws Exception {
         String space = Integer.toString(query.hashCode());
         try (Client one = Client.of(1);
                 Client rival = Client.of(2)) {
             rival.run("SELECT pg_advisory_lock(" + space + ", 9)");
-            one.run(query.replace("#", space).replace("$", "(VALUES (1), (2), (2), (3)) t (k)"));
+            one.run(query.replace("#", space)
+                    .replace("$", "(VALUES (1), (2), (2), (3)) t (k)")
+                    .replace("@", "(VALUES (2), (3), (3), (4)) o (n)"));
             List<String> keys = new ArrayList<>();
             for (int key = 1; key < 9; key++) {
                 while (one.value("SELECT pg_advisory_unlock(" + space + ", " + key + ")")
@@ -248,12 +268,16 @@ class ActivityTest {
     }
 
     @Test
-    void aLockInACorrelatedExistsIsRefused() throws SQLException {
+    void aRowThatWaitsForItsSubquerysLockIsGivenByTheOutcome() throws SQLException {
         String query = """
-                SELECT FROM (VALUES (1)) o (n)
-                WHERE EXISTS (SELECT FROM (VALUES (1), (2)) t (k) WHERE k = n AND pg_try_advisory_lock(4002, k))""";
-        try (Client client = Client.of(1)) {
-            assertThat(client.error(query)).isEqualTo("0A000");
+                SELECT n FROM (VALUES (1), (2), (3)) o (n)
+                WHERE %s EXISTS (SELECT FROM (VALUES (1), (2), (3)) t (k) WHERE k = n AND pg_try_advisory_lock(%d, k))
+                ORDER BY n LIMIT 1""";
+        try (Client client = Client.of(1);
+                Client rival = Client.of(2)) {
+            rival.run("SELECT pg_advisory_lock(4002, 1), pg_advisory_lock(4003, 2)");
+            assertThat(client.value(query.formatted("", 4002))).isEqualTo("2");
+            assertThat(client.value(query.formatted("NOT", 4003))).isEqualTo("2");
         }
     }
 
