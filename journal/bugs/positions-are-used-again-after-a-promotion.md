@@ -14,7 +14,7 @@
 
 **Cost.** One field of a source's status. Up to 1 GB of log. A read under an old frontier within that range waits too.
 
-**Left.** Such a promotion still takes a new snapshot. A read can still be answered in the time before a gateway has heard, which is a lookout's period of 250 ms and a report's of 100 ms. Only asking the primary at each read would close that.
+**Left.** Such a promotion still takes a new snapshot. A read could still be answered before a gateway had heard, until [gateways began to ask](min-frontier-misses-a-write-just-after-a-failover.md).
 
 ## The position of an asynchronous commit
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One kind of upstream, as a capture node needs it. */
 public interface Connector {
@@ -33,6 +34,12 @@ public interface Connector {
 
         /** A probe's readings wait for a {@link Observation.Batch} that has this ticket, and for the stream to reach a position. */
         void probe(long ticket, long position);
+
+        /**
+         * Asks the servers now, and tells which of the log's positions they have given up, if any. Any thread may call back, and none
+         * does while that is in doubt.
+         */
+        void checkHistory(Consumer<@Nullable ReusedPositions> answer);
 
         /** What has lately been seen of the servers. */
         SourceStatus.Servers servers();

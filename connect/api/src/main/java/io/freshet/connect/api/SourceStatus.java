@@ -1,6 +1,5 @@
 package io.freshet.connect.api;
 
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.PostgresSourceDef;
 import java.util.List;
@@ -17,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param slotBytes the most log that any server keeps for the source's slot
  * @param snapshotRows how many rows the snapshot in progress has copied
  * @param leftOut the published tables and columns that can't be followed, and why
- * @param reused the positions that the upstream was last found to have given up, if any
  */
 public record SourceStatus(
         State state,
@@ -28,31 +26,17 @@ public record SourceStatus(
         long slotBytes,
         long snapshotRows,
         int snapshotPercent,
-        List<String> leftOut,
-        @Since(6) @Nullable Reused reused) {
+        List<String> leftOut) {
     public static final SourceStatus STARTING =
-            new SourceStatus(State.WAITING, "capture is starting", null, null, 0, 0, 0, 0, List.of(), null);
+            new SourceStatus(State.WAITING, "capture is starting", null, null, 0, 0, 0, 0, List.of());
 
-    /** Positions that views may have reached, and that a failover or a restore gives to other commits. */
-    public record Reused(long after, long upto) {
-        /** The first position that is sure to have a commit at this one, in whichever history. */
-        public long past(long position) {
-            return position > after && position <= upto ? upto + 1 : position;
-        }
-    }
-
-    /**
-     * The part of it that a connector knows.
-     *
-     * @param shared how far the primary's history may be the log's
-     */
+    /** The part of it that a connector knows. */
     public record Servers(
             @Nullable Primary primary,
             @Nullable String decoding,
             long replayed,
             long slotBytes,
-            List<String> leftOut,
-            long shared) {}
+            List<String> leftOut) {}
 
     /** Whether it is taking a snapshot, or copying tables beside the stream. */
     public boolean isCopying() {

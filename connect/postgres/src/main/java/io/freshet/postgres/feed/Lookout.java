@@ -10,6 +10,8 @@ import io.freshet.postgres.server.LeaderMark;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
+import java.net.NoRouteToHostException;
+import java.net.SocketTimeoutException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
@@ -33,6 +35,7 @@ final class Lookout {
     private final Semaphore pokes = new Semaphore(0);
     private @Nullable Sighting latest;
     private @Nullable String failure;
+    private volatile boolean silent;
     private long finishedNanos = System.nanoTime();
     private long sweepAtNanos = System.nanoTime();
 
@@ -61,9 +64,12 @@ final class Lookout {
                         sweep(session);
                     }
                     last = look(session, last);
+                    silent = false;
                     finish(last, null, last.atNanos());
                 }
             } catch (SQLException e) {
+                silent = e.getCause() instanceof SocketTimeoutException
+                        || e.getCause() instanceof NoRouteToHostException;
                 finish(latest(), Sessions.describe(e), System.nanoTime());
                 if (!sessions.isShuttingDown(server, e)) {
                     onLost.run();
@@ -89,16 +95,22 @@ final class Lookout {
                 + (failure == null ? "" : " (" + Confidential.mark(failure) + ")");
     }
 
+    /** Whether the last question got neither an answer nor a refusal. */
+    boolean isSilent() {
+        return silent;
+    }
+
     /** Has the server asked at once. */
     void poke() {
         pokes.release();
     }
 
-    /** Waits until the server has answered or refused a question asked after {@code nanos}, or the deadline passes. */
-    synchronized void await(long nanos, long deadline) throws InterruptedException {
+    /** Waits until the server has answered or refused a question asked after {@code nanos}, and says whether that was by the deadline. */
+    synchronized boolean await(long nanos, long deadline) throws InterruptedException {
         while (finishedNanos - nanos < 0 && deadline - System.nanoTime() > 0) {
             TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
         }
+        return finishedNanos - nanos >= 0;
     }
 
     /** Earlier leaders may have all the WAL senders, and an ordinary session needs none. */

@@ -5,6 +5,7 @@ import io.freshet.connect.api.Connector;
 import io.freshet.connect.api.Description;
 import io.freshet.connect.api.Observation;
 import io.freshet.connect.api.Origin;
+import io.freshet.connect.api.ReusedPositions;
 import io.freshet.connect.api.SourceStatus;
 import io.freshet.connect.api.Standing;
 import io.freshet.plan.PostgresSourceDef;
@@ -43,6 +44,7 @@ public final class PostgresLink implements Connector.Link {
 
     private final Workbench bench;
     private final Sessions watching;
+    private final HistoryChecks checks;
     private final List<Thread> threads = new ArrayList<>();
 
     /** One thread serves all connections, so each has let go of the outbox before the next begins. */
@@ -67,9 +69,11 @@ public final class PostgresLink implements Connector.Link {
                 servers,
                 new WalHeartbeat(watching, servers),
                 activity);
+        this.checks = new HistoryChecks(servers, host::log);
         this.feeding = Executors.newSingleThreadExecutor(threadFor("feed").factory());
         feeding.execute(() -> deleteLeftovers(env.disk()));
         servers.lookouts().forEach(lookout -> start("lookout", lookout::watch));
+        start("checks", checks::serve);
         start("spares", () -> new SpareSlots(watching, bench).keep(activity::streamingFrom, host::log));
         start("restart", () -> new RestartPoint(watching, servers).keepNear(() -> activity.streaming));
     }
@@ -87,6 +91,11 @@ public final class PostgresLink implements Connector.Link {
     @Override
     public void probe(long ticket, long position) {
         bench.outbox().want(ticket, position);
+    }
+
+    @Override
+    public void checkHistory(Consumer<@Nullable ReusedPositions> answer) {
+        checks.add(answer);
     }
 
     @Override
@@ -117,19 +126,7 @@ public final class PostgresLink implements Connector.Link {
                         .mapToLong(Slot.State::keptBytes)
                         .max()
                         .orElse(0),
-                bench.activity().leftOut,
-                sharedBy(primary));
-    }
-
-    /** A restore keeps its timeline, and doesn't say from where. */
-    private long sharedBy(@Nullable Sighting primary) {
-        Standing log = bench.log();
-        Provenance origin = Provenance.of(log);
-        if (primary == null || origin == null || origin.timeline().isAfter(primary.timeline())) {
-            return Long.MAX_VALUE;
-        }
-        long shared = primary.history().shares(origin.history());
-        return shared == Long.MAX_VALUE && log.stop() != null && !origin.hasSeen(primary.startedAt()) ? 0 : shared;
+                bench.activity().leftOut);
     }
 
     @Override

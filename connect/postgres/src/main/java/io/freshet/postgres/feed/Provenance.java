@@ -1,9 +1,11 @@
 package io.freshet.postgres.feed;
 
 import io.freshet.connect.api.Origin;
+import io.freshet.connect.api.ReusedPositions;
 import io.freshet.connect.api.Standing;
 import io.freshet.connect.api.Timeline;
 import io.freshet.core.codec.Codec;
+import io.freshet.core.codec.Since;
 import io.freshet.postgres.server.History;
 import java.util.Comparator;
 import java.util.List;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param promotions those that led to the timeline
  * @param reaches for the runs that have been read or were standbys, how much of the log each is known to have. A standby that
  *     lags can go on to follow another history with no restart.
+ * @param reused the positions that had been given up by its latest snapshot. Views stay at them for a while longer.
  */
 record Provenance(
         Timeline timeline,
@@ -32,7 +35,8 @@ record Provenance(
         byte @Nullable [] ledger,
         @Nullable List<Long> runs,
         @Nullable List<History.Promotion> promotions,
-        @Nullable Map<Long, Long> reaches) {
+        @Nullable Map<Long, Long> reaches,
+        @Nullable ReusedPositions reused) {
     private static final int MOST_RUNS = 32;
 
     /** The reach of the run that is being read. */
@@ -43,10 +47,11 @@ record Provenance(
     private record Kept(
             @Nullable List<Long> runs,
             @Nullable List<History.Promotion> promotions,
-            @Nullable Map<Long, Long> reaches) {}
+            @Nullable Map<Long, Long> reaches,
+            @Since(6) @Nullable ReusedPositions reused) {}
 
-    Provenance(Timeline timeline, long resyncs, long describedAt, byte[] ledger) {
-        this(timeline, resyncs, describedAt, ledger, null, null, null);
+    Provenance(Timeline timeline, long resyncs, long describedAt, byte[] ledger, @Nullable ReusedPositions reused) {
+        this(timeline, resyncs, describedAt, ledger, null, null, null, reused);
     }
 
     static Provenance of(Origin origin) {
@@ -58,7 +63,8 @@ record Provenance(
                 origin.tables(),
                 kept.runs,
                 kept.promotions,
-                kept.reaches);
+                kept.reaches,
+                kept.reused);
     }
 
     static @Nullable Provenance of(Standing log) {
@@ -66,7 +72,8 @@ record Provenance(
     }
 
     Origin toOrigin() {
-        return new Origin(timeline, resyncs, describedAt, ledger, KEPT.encode(new Kept(runs, promotions, reaches)));
+        return new Origin(
+                timeline, resyncs, describedAt, ledger, KEPT.encode(new Kept(runs, promotions, reaches, reused)));
     }
 
     History history() {
@@ -75,11 +82,11 @@ record Provenance(
 
     /** A run that had the earlier timeline may yet be promoted to a rival of this one. */
     Provenance on(History later) {
-        return new Provenance(later.timeline(), resyncs, describedAt, ledger, null, later.promotions(), null);
+        return new Provenance(later.timeline(), resyncs, describedAt, ledger, null, later.promotions(), null, reused);
     }
 
     Provenance described(long position, byte[] laterLedger) {
-        return new Provenance(timeline, resyncs, position, laterLedger, runs, promotions, reaches);
+        return new Provenance(timeline, resyncs, position, laterLedger, runs, promotions, reaches, reused);
     }
 
     /** These runs of primaries have the log's history, and so all that a standby of theirs will send. */
@@ -125,6 +132,6 @@ record Provenance(
                 .limit(MOST_RUNS)
                 .toList();
         theirReaches.keySet().retainAll(all);
-        return new Provenance(timeline, resyncs, describedAt, ledger, all, promotions, theirReaches);
+        return new Provenance(timeline, resyncs, describedAt, ledger, all, promotions, theirReaches, reused);
     }
 }

@@ -21,6 +21,8 @@ import java.util.function.Supplier;
 
 /** The lookouts of all of a source's servers. Any thread may ask them. */
 final class Servers {
+    private static final Duration BESIDE_A_PRIMARY = Duration.ofMillis(250);
+
     private final PostgresSourceDef source;
     private final Map<PostgresSourceDef.Server, Lookout> lookouts = new LinkedHashMap<>();
     private final Supplier<Standing> log;
@@ -55,6 +57,20 @@ final class Servers {
     /** Asks every server now, and waits this long for them. */
     Survey ask(Duration patience) throws InterruptedException {
         return since(ask(lookouts(), patience));
+    }
+
+    /** Asks every server now. It waits for all that had not fallen silent, though not for long once a primary has answered. */
+    Survey findPrimary() throws InterruptedException {
+        List<Lookout> awaited =
+                lookouts().stream().filter(lookout -> !lookout.isSilent()).toList();
+        long askedAt = ask(awaited, BESIDE_A_PRIMARY);
+        for (Lookout lookout : awaited) {
+            boolean finished = false;
+            while (!finished && since(askedAt).answering().stream().allMatch(Sighting::standby)) {
+                finished = lookout.await(askedAt, System.nanoTime() + BESIDE_A_PRIMARY.toNanos());
+            }
+        }
+        return since(askedAt);
     }
 
     /** What has been heard within this time. */

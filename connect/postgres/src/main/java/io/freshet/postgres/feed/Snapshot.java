@@ -3,8 +3,10 @@ package io.freshet.postgres.feed;
 import io.freshet.connect.api.Connection;
 import io.freshet.connect.api.Observation;
 import io.freshet.connect.api.Origin;
+import io.freshet.connect.api.ReusedPositions;
 import io.freshet.connect.api.Stall;
 import io.freshet.connect.api.Standing;
+import io.freshet.core.ClusterVersion;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.Upstream;
@@ -73,7 +75,12 @@ final class Snapshot {
         History history = new Histories(pending.sessions(), pending.server()).read(control, control.timeline());
         return new Observation.Restarted(
                 position,
-                new Provenance(history.timeline(), bench.source().resyncs(), describedAt, ledger.encode())
+                new Provenance(
+                                history.timeline(),
+                                bench.source().resyncs(),
+                                describedAt,
+                                ledger.encode(),
+                                reused(history, after))
                         .on(history)
                         .seeing(continuity.kin().stream()
                                 .filter(seen -> seen.timeline().equals(history.timeline()))
@@ -81,6 +88,19 @@ final class Snapshot {
                                 .toList())
                         .readFrom(control.startedAt(), position)
                         .toOrigin());
+    }
+
+    /** A server that has restarted may have been taken back, if only to the last commit. */
+    private @Nullable ReusedPositions reused(History history, long shown) throws SQLException {
+        if (ClusterVersion.spoken() < 6) {
+            return null;
+        }
+        Provenance earlier = Provenance.of(log);
+        ReusedPositions already = earlier == null ? null : earlier.reused();
+        long shared = earlier == null || !earlier.hasSeen(pending.control().startedAt())
+                ? 0
+                : history.shares(earlier.history());
+        return shared < shown ? new ReusedPositions(shared, shown).and(already) : already;
     }
 
     private boolean isResync() {

@@ -196,7 +196,7 @@ record Survey(
         return logged != null && seen.history().isRivalOf(logged);
     }
 
-    private boolean isPrimary(Sighting seen) {
+    boolean isPrimary(Sighting seen) {
         return primary != null && !seen.standby() && primary.server().equals(seen.server());
     }
 

@@ -162,7 +162,8 @@ class FailoverModelTest {
                         .as("what %s is said to share with the log, in seed %d", server.address, seed)
                         .isLessThanOrEqualTo(common(server.records, taken));
             }
-            Provenance origin = new Provenance(followed.timeline(), 0, 0, null, null, followed.promotions(), null);
+            Provenance origin =
+                    new Provenance(followed.timeline(), 0, 0, null, null, followed.promotions(), null, null);
             Survey survey = survey(origin);
             try {
                 take(

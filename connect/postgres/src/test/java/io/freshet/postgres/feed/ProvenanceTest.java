@@ -15,7 +15,7 @@ class ProvenanceTest {
     private static final long SECOND = 3;
     private static final Timeline TIMELINE = new Timeline(7, 1);
 
-    private final Provenance origin = new Provenance(TIMELINE, 0, 10, new byte[0])
+    private final Provenance origin = new Provenance(TIMELINE, 0, 10, new byte[0], null)
             .seeing(List.of(PRIMARY))
             .readFrom(FIRST, 10)
             .seeing(SECOND, 20);

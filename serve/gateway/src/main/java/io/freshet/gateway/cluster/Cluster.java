@@ -7,6 +7,7 @@ import io.freshet.connect.sinks.Targets;
 import io.freshet.controller.client.CatalogWriter;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.controller.protocol.Watch;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
@@ -161,15 +162,20 @@ public final class Cluster {
                         : Futures.againAfter(job.sleep(START_POLL)));
     }
 
-    /** Waits for what {@link #minFrontier} must know of the PostgreSQL sources that the settings name. */
-    public CompletableFuture<Done> awaitFirstReports(Job job, Settings settings) {
-        return settings.minFrontier().sources().isEmpty()
-                ? Futures.done()
-                : Futures.repeat(() -> settings.minFrontier().sources().stream()
-                                .flatMap(source -> catalog().followed(source).stream())
-                                .anyMatch(source -> capture(source).awaitsFirstReport())
-                        ? Futures.againAfter(job.sleep(START_POLL))
-                        : Futures.stop());
+    /** Waits for what {@link #minFrontier} must know before these sources are read: whether a failover has given its positions to other commits. */
+    public CompletableFuture<Done> checkHistories(Job job, Settings settings, Supplier<List<String>> read) {
+        if (settings.uncheckedSources().isEmpty() || catalog().followed().isEmpty() || ClusterVersion.spoken() < 6) {
+            return Futures.done();
+        }
+        List<PostgresSourceDef> unchecked = read.get().stream()
+                .filter(settings.uncheckedSources()::contains)
+                .flatMap(source -> catalog().followed(source).stream())
+                .toList();
+        return Futures.inTurn(unchecked, source -> {
+            CompletableFuture<Boolean> checked = job.newWait();
+            capture(source).checkHistory(checked);
+            return checked.thenRun(() -> settings.noteChecked(source.name()));
+        });
     }
 
     /**

@@ -46,8 +46,8 @@ final class ViewRoutes {
 
     private CompletableFuture<ViewRequest> request(Job job, Exchange exchange, String name, User user) {
         return ViewRequest.parse(job, exchange, cluster, name, user)
-                .thenCompose(request ->
-                        cluster.awaitFirstReports(job, request.settings()).thenApply(_ -> request));
+                .thenCompose(request -> cluster.checkHistories(job, request.settings(), request.view()::sources)
+                        .thenApply(_ -> request));
     }
 
     CompletableFuture<Done> read(Job job, Exchange exchange, String name, User user) {

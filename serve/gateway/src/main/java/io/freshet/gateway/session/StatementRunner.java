@@ -143,7 +143,7 @@ final class StatementRunner {
                         .thenCompose(execution -> run(job, invocation.statement(), execution));
         return session.transactions
                 .settle(job)
-                .thenCompose(_ -> session.cluster.awaitFirstReports(job, session.settings))
+                .thenCompose(_ -> session.cluster.checkHistories(job, session.settings, planned::sourcesRead))
                 .thenCompose(_ -> planned.prepared().statement() instanceof Bound.Modify
                         ? InlinedNames.confirm(session, job, planned)
                         : Futures.done())

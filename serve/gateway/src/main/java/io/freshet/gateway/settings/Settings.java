@@ -62,6 +62,7 @@ public final class Settings implements AutoCloseable {
     private @Nullable String role;
     private List<String> searchPath = Catalog.DEFAULT_PATH;
     private Frontier minFrontier = Frontier.EMPTY;
+    private List<String> uncheckedSources = List.of();
 
     /** Starts from a client's startup parameters, which must all be settings. */
     public Settings(Map<String, String> requested, Predicate<String> isSource) {
@@ -267,6 +268,16 @@ public final class Settings implements AutoCloseable {
         return minFrontier;
     }
 
+    /** The sources of {@link #minFrontier} whose histories have not been checked since it was set. */
+    public List<String> uncheckedSources() {
+        return uncheckedSources;
+    }
+
+    public void noteChecked(String source) {
+        uncheckedSources =
+                uncheckedSources.stream().filter(other -> !other.equals(source)).toList();
+    }
+
     public Duration progressInterval() {
         return Duration.ofMillis(Values.millis(get(Setting.PROGRESS_INTERVAL)));
     }
@@ -297,7 +308,11 @@ public final class Settings implements AutoCloseable {
         searchPath = isChosen(Setting.SEARCH_PATH) ? Values.names(get(Setting.SEARCH_PATH)) : Catalog.DEFAULT_PATH;
         zone = SessionZones.unlessUtc(get(Setting.TIME_ZONE));
         readOnlyByDefault = get(Setting.DEFAULT_READ_ONLY).equals("on");
-        minFrontier = Frontier.parse(get(Setting.MIN_FRONTIER)).withoutLabels();
+        Frontier least = Frontier.parse(get(Setting.MIN_FRONTIER)).withoutLabels();
+        if (!least.equals(minFrontier)) {
+            minFrontier = least;
+            uncheckedSources = List.copyOf(least.sources());
+        }
     }
 
     /** A name with a dot is an application's own, unless it could be a misspelling of one of Freshet's. */

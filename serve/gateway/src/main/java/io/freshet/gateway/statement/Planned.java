@@ -95,6 +95,21 @@ public record Planned(
                 needs);
     }
 
+    /** The sources of the tables and views whose rows it reads. */
+    public List<String> sourcesRead() {
+        Bound rows = switch (prepared.statement()) {
+            case Bound.CopyOut copy -> copy.rows();
+            case Bound.DeclareCursor cursor -> cursor.rows();
+            case Bound other -> other;
+        };
+        if (rows instanceof Bound.Subscribe subscribe) {
+            return subscribe.view().sources();
+        }
+        return compiled == null
+                ? List.of()
+                : catalog.sourcesOf(compiled.select().plan());
+    }
+
     public CompiledQuery query() {
         return Check.notNull(compiled, "the statement's query");
     }

@@ -82,7 +82,8 @@ final class ChangeLog {
                         .noneMatch(table -> table.source().equals(source) && user.mayRead(catalog, table.id()))) {
             throw User.denied("for the changes of source " + source);
         }
-        CompletableFuture<?> reached = cluster.reach(job, source, cluster.minFrontier(caller.settings()))
+        CompletableFuture<?> reached = cluster.checkHistories(job, caller.settings(), () -> List.of(source))
+                .thenCompose(_ -> cluster.reach(job, source, cluster.minFrontier(caller.settings())))
                 .thenCompose(_ -> cluster.jointCommits()
                         .land(job, cluster.catalog(), table -> table.source().equals(source)));
         return reached.thenCompose(_ -> cluster.summary(job, source)).thenCompose(summary -> {

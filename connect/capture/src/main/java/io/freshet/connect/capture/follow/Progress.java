@@ -36,7 +36,7 @@ record Progress(
                 : new Progress(SourceStatus.State.SNAPSHOTTING, titleOf(snapshot), copier);
     }
 
-    SourceStatus toStatus(SourceStatus.Servers servers, List<String> failures, SourceStatus.@Nullable Reused reused) {
+    SourceStatus toStatus(SourceStatus.Servers servers, List<String> failures) {
         CopySummary copies = copier == null ? CopySummary.NONE : copier.summary();
         return new SourceStatus(
                 state,
@@ -51,8 +51,7 @@ record Progress(
                 copies.percent(),
                 Stream.of(servers.leftOut(), copies.troubles(), failures)
                         .flatMap(List::stream)
-                        .toList(),
-                reused);
+                        .toList());
     }
 
     private static String titleOf(Revision.Snapshot snapshot) {

@@ -3,6 +3,7 @@ package io.freshet.connect.capture.follow;
 import io.freshet.connect.api.Confidential;
 import io.freshet.connect.api.Connector;
 import io.freshet.connect.api.Origin;
+import io.freshet.connect.api.ReusedPositions;
 import io.freshet.connect.api.SourceStatus;
 import io.freshet.connect.api.Stall;
 import io.freshet.connect.api.Standing;
@@ -11,7 +12,6 @@ import io.freshet.connect.capture.log.Feeder;
 import io.freshet.connect.capture.log.Intake;
 import io.freshet.connect.capture.log.Revision;
 import io.freshet.controller.client.ControllerClient;
-import io.freshet.core.ClusterVersion;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.runtime.Env;
@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,9 +52,6 @@ public final class SourceFollower implements Feeder {
     private Try current;
     private boolean checkedAge;
 
-    /** It outlasts the next snapshot, since views stay where they were for a while longer. */
-    private SourceStatus.@Nullable Reused reused;
-
     /**
      * Starts.
      *
@@ -84,6 +82,11 @@ public final class SourceFollower implements Feeder {
     @Override
     public void want(long ticket, long position) {
         link.probe(ticket, position);
+    }
+
+    @Override
+    public void checkHistory(Consumer<@Nullable ReusedPositions> answer) {
+        link.checkHistory(reused -> env.execute(() -> answer.accept(reused)));
     }
 
     @Override
@@ -189,11 +192,7 @@ public final class SourceFollower implements Feeder {
     }
 
     private void report() {
-        SourceStatus.Servers servers = link.servers();
-        if (servers.shared() < standing.head() && ClusterVersion.spoken() >= 6) {
-            reused = new SourceStatus.Reused(servers.shared(), standing.head());
-        }
-        SourceStatus status = progress.toStatus(servers, catalog.failures(), reused);
+        SourceStatus status = progress.toStatus(link.servers(), catalog.failures());
         meters.show(status, standing.head());
         intake.report(status);
     }

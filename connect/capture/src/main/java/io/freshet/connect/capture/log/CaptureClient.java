@@ -1,5 +1,6 @@
 package io.freshet.connect.capture.log;
 
+import io.freshet.connect.api.ReusedPositions;
 import io.freshet.connect.api.SourceStatus;
 import io.freshet.connect.api.Timeline;
 import io.freshet.connect.api.Visibility;
@@ -14,8 +15,11 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,17 +30,20 @@ public final class CaptureClient {
     private static final int PAGE_BYTES = 8192;
     private static final Set<Long> HEADER_BYTES = Set.of(24L, 40L);
 
-    private static final Duration FIRST_REPORT_PATIENCE = Duration.ofSeconds(2);
+    private static final Duration ASK_AGAIN = Duration.ofMillis(250);
 
     private final Env env;
-    private final long startNanos;
     private final Runnable onStatus;
     private final LeaderLink<CaptureProtocol.Request, CaptureProtocol.Reply> link;
     private final Map<Long, Consumer<Verdict>> judging = new LinkedHashMap<>();
     private final Map<Long, Question> questions = new LinkedHashMap<>();
+
+    /** Each is answered by any check with its id or a later one. */
+    private final NavigableMap<Long, CompletableFuture<Boolean>> checking = new TreeMap<>();
+
     private @Nullable SourceStatus status;
-    private SourceStatus.@Nullable Reused reused;
-    private boolean hasHeard;
+    private @Nullable ReusedPositions reused;
+    private @Nullable Timer askingAgain;
     private long nextId;
 
     public CaptureClient(Env env, PostgresSourceDef source) {
@@ -45,7 +52,6 @@ public final class CaptureClient {
 
     public CaptureClient(Env env, PostgresSourceDef source, Runnable onStatus) {
         this.env = env;
-        this.startNanos = env.nanoTime();
         this.onStatus = onStatus;
         this.link = CaptureProtocol.connect(env, source, new Session());
     }
@@ -55,9 +61,12 @@ public final class CaptureClient {
         return link.isResponsive() ? status : null;
     }
 
-    /** Whether it is so new that a leader's first report may be on its way. */
-    public boolean awaitsFirstReport() {
-        return !hasHeard && env.nanoTime() - startNanos < FIRST_REPORT_PATIENCE.toNanos();
+    /** Completes the future once {@link #surelyPast} holds for every commit so far. That takes a leader, however long it is in coming. */
+    public void checkHistory(CompletableFuture<Boolean> checked) {
+        checking.put(nextId++, checked);
+        if (askingAgain == null) {
+            askForCheck();
+        }
     }
 
     /**
@@ -95,7 +104,29 @@ public final class CaptureClient {
     public void close() {
         link.close();
         judging.clear();
+        onChecked(Long.MAX_VALUE);
         List.copyOf(questions.keySet()).forEach(id -> answer(id, Optional.empty()));
+    }
+
+    private void askForCheck() {
+        if (askingAgain != null) {
+            askingAgain.cancel();
+            askingAgain = null;
+        }
+        checking.values().removeIf(CompletableFuture::isDone);
+        if (!checking.isEmpty()) {
+            link.send(new CaptureProtocol.CheckHistory(checking.lastKey()));
+            askingAgain = env.schedule(ASK_AGAIN, this::askForCheck);
+        }
+    }
+
+    private void onChecked(long id) {
+        List<CompletableFuture<Boolean>> answered =
+                List.copyOf(checking.headMap(id, true).values());
+        if (!answered.isEmpty()) {
+            answered.forEach(checked -> checked.complete(true));
+            askForCheck();
+        }
     }
 
     private void answer(long id, Optional<SourceProbe.Summary> summary) {
@@ -116,12 +147,13 @@ public final class CaptureClient {
         public void onMessage(CaptureProtocol.Reply reply) {
             switch (reply) {
                 case CaptureProtocol.Reported reported -> {
-                    hasHeard = true;
                     status = reported.status();
-                    reused = reported.status().reused() == null
-                            ? reused
-                            : reported.status().reused();
                     onStatus.run();
+                }
+                case CaptureProtocol.HistoryChecked checked -> {
+                    reused =
+                            checked.reused() == null ? reused : checked.reused().and(reused);
+                    onChecked(checked.id());
                 }
                 case CaptureProtocol.Summarized summarized ->
                     answer(summarized.id(), Optional.of(summarized.summary()));

@@ -1,9 +1,11 @@
 package io.freshet.connect.capture.log;
 
+import io.freshet.connect.api.ReusedPositions;
 import io.freshet.connect.api.SourceStatus;
 import io.freshet.connect.api.Timeline;
 import io.freshet.connect.api.Visibility;
 import io.freshet.consensus.client.LeaderLink;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.runtime.Env;
@@ -12,6 +14,7 @@ import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.Protocol;
 import io.freshet.source.SourceProbe;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /** Between a controller or gateway and the leader of a PostgreSQL source's log. */
 public final class CaptureProtocol {
@@ -55,6 +58,11 @@ public final class CaptureProtocol {
     @Tag(2)
     record Summarize(long id) implements Request {}
 
+    /** Asks which positions have been given up, by what the servers say after this was sent. It may go unanswered. */
+    @Tag(3)
+    @Since(6)
+    record CheckHistory(long id) implements Request {}
+
     public sealed interface Reply {}
 
     @Tag(1)
@@ -66,4 +74,8 @@ public final class CaptureProtocol {
     /** Sent first in each session, and whenever it changes. */
     @Tag(3)
     record Reported(SourceStatus status) implements Reply {}
+
+    @Tag(4)
+    @Since(6)
+    record HistoryChecked(long id, @Nullable ReusedPositions reused) implements Reply {}
 }

@@ -204,6 +204,9 @@ public final class Intake {
                         Check.notNull(feeder, "the feeder").want(verdicts.ask(readings, link), readings.second());
                     case CaptureProtocol.Summarize(long id) ->
                         whenConfirmed(() -> link.send(new CaptureProtocol.Summarized(id, summary())));
+                    case CaptureProtocol.CheckHistory(long id) ->
+                        whenConfirmed(() -> Check.notNull(feeder, "the feeder")
+                                .checkHistory(reused -> link.send(new CaptureProtocol.HistoryChecked(id, reused))));
                 }
             }
 

@@ -5,6 +5,7 @@ import io.freshet.connect.api.Connector;
 import io.freshet.connect.api.Description;
 import io.freshet.connect.api.Observation;
 import io.freshet.connect.api.Origin;
+import io.freshet.connect.api.ReusedPositions;
 import io.freshet.connect.api.SourceStatus;
 import io.freshet.connect.api.Standing;
 import io.freshet.connect.api.Timeline;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Follows {@link ModelCluster}s by the rules that PostgreSQL's connector keeps, with random delays and failures. */
 record ModelConnector(Function<PostgresSourceDef, ModelCluster> clusters, Flaw flaw) implements Connector {
@@ -68,6 +70,11 @@ record ModelConnector(Function<PostgresSourceDef, ModelCluster> clusters, Flaw f
         }
 
         @Override
+        public void checkHistory(Consumer<@Nullable ReusedPositions> answer) {
+            answer.accept(null);
+        }
+
+        @Override
         public SourceStatus.Servers servers() {
             PostgresSourceDef.Server server =
                     new PostgresSourceDef.Server("model", sighted.number(), "", "", "", Map.of());
@@ -76,8 +83,7 @@ record ModelConnector(Function<PostgresSourceDef, ModelCluster> clusters, Flaw f
                     "model",
                     cluster.replayed,
                     0,
-                    List.of(),
-                    Long.MAX_VALUE);
+                    List.of());
         }
 
         @Override
