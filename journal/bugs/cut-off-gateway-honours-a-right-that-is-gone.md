@@ -26,3 +26,9 @@
 ## A second try that succeeded
 
 A model testing the fix sent `OWNER TO` again, and `REASSIGN OWNED` within a block, and both succeeded beside the cut-off gateway (`security/second-try-succeeds-while-a-gateway-honours-the-old-right`). A second try had been given a revocation of nothing, but only if it was its whole transaction, since DDL limits the rows that one may write. Now the transaction only notes it, and `Enforcement` waits after the commit. That costs one more commit at the controller. `takingRightsSucceedsOnlyOnceEveryGatewayHasHeard` has the cases.
+
+## A second try that changed something
+
+Another model's second try dropped the view that the first had made, which had no grants, and so it succeeded (`security/second-try-of-a-drop-succeeds-beside-a-cut-off-gateway`). So did `DROP SOURCE IF EXISTS`, which `Enforcement` did not list.
+The controller now remembers the names in each change that some gateway has yet to hear of, and a later change under one of them waits too. A new leader knows no names, so under it every drop, renaming or replacement waits until each gateway
+has been heard once. To do that always would fail the drop of a scratch table that no role ever could use. The same test has both cases.

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -18,14 +19,27 @@ import java.util.stream.Stream;
  */
 public record LostRights(Catalog before, Catalog after) {
     public boolean areAny() {
-        List<RoleDef> roles = before.roles().all().stream()
-                .filter(role -> role.id() != Roles.FIRST_USER.id())
-                .toList();
-        List<Long> ordinary = roles.stream()
-                .filter(role -> role.id() != Roles.PUBLIC.id() && !role.superuser())
+        return roles().anyMatch(this::loses) || (!ordinaryRoles().isEmpty() && changesWhatIsUsedBy(ordinaryRoles()));
+    }
+
+    /** The names, without their schemas, of what is dropped, renamed, replaced or given away. None if no role needs a right. */
+    public Set<String> changedNames() {
+        return ordinaryRoles().isEmpty()
+                ? Set.of()
+                : changed().stream()
+                        .flatMap(id -> Stream.concat(before.object(id).stream(), after.object(id).stream()))
+                        .map(CatalogObject::name)
+                        .collect(Collectors.toSet());
+    }
+
+    private Stream<RoleDef> roles() {
+        return before.roles().all().stream().filter(role -> role.id() != Roles.FIRST_USER.id());
+    }
+
+    private List<Long> ordinaryRoles() {
+        return roles().filter(role -> role.id() != Roles.PUBLIC.id() && !role.superuser())
                 .map(RoleDef::id)
                 .toList();
-        return roles.stream().anyMatch(this::loses) || (!ordinary.isEmpty() && changesWhatIsUsedBy(ordinary));
     }
 
     private boolean loses(RoleDef was) {
@@ -48,16 +62,7 @@ public record LostRights(Catalog before, Catalog after) {
 
     /** A role that may use a plain view sees whatever that is made of. Any role may call a function. */
     private boolean changesWhatIsUsedBy(List<Long> roles) {
-        Set<Long> changed = new HashSet<>();
-        Stream.of(
-                        before.tables().stream().map(before::relationOf),
-                        before.views().stream().map(ViewDef::relation),
-                        before.inlined().stream().map(InlinedDef::id),
-                        before.madeSchemas.keySet().stream(),
-                        before.properties(Property.Owner.class).map(Property::object))
-                .flatMap(ids -> ids)
-                .filter(this::isChanged)
-                .forEach(changed::add);
+        Set<Long> changed = new HashSet<>(changed());
         for (Deque<Long> left = new ArrayDeque<>(changed); !left.isEmpty(); ) {
             long object = left.remove();
             if (before.inlined(object).orElse(null) instanceof InlinedDef.Function
@@ -71,6 +76,18 @@ public record LostRights(Catalog before, Catalog after) {
                     .forEach(left::add);
         }
         return false;
+    }
+
+    private List<Long> changed() {
+        return Stream.of(
+                        before.tables().stream().map(before::relationOf),
+                        before.views().stream().map(ViewDef::relation),
+                        before.inlined().stream().map(InlinedDef::id),
+                        before.madeSchemas.keySet().stream(),
+                        before.properties(Property.Owner.class).map(Property::object))
+                .flatMap(ids -> ids)
+                .filter(this::isChanged)
+                .toList();
     }
 
     private boolean mayUse(long role, long object) {

@@ -45,14 +45,25 @@ final class CatalogSpread {
     /** The last version that took a right away. Any from before this leader's time may have. */
     private long narrowedAt;
 
+    /** Likewise for each name, while some gateway lacks that version. A later change under the name may be a second try. */
+    private final Map<String, Long> narrowedNames = new HashMap<>();
+
+    private final long firstVersion;
+
     CatalogSpread(Env env, Catalog catalog) {
         this.env = env;
         this.latest = catalog;
+        this.firstVersion = catalog.version();
         this.narrowedAt = catalog.version();
     }
 
     void onChanged(Catalog catalog) {
-        narrowedAt = new LostRights(latest, catalog).areAny() ? catalog.version() : narrowedAt;
+        LostRights lost = new LostRights(latest, catalog);
+        narrowedNames.values().removeIf(version -> lacking(version).isEmpty());
+        if (lost.areAny() || mayRepeatAnUnheardOne(lost)) {
+            narrowedAt = catalog.version();
+            lost.changedNames().forEach(name -> narrowedNames.put(name, narrowedAt));
+        }
         latest = catalog;
     }
 
@@ -71,6 +82,12 @@ final class CatalogSpread {
         } else {
             whenEverywhere(version, () -> then.accept(List.of()));
         }
+    }
+
+    private boolean mayRepeatAnUnheardOne(LostRights change) {
+        return lacking(firstVersion).isEmpty()
+                ? !narrowedNames.isEmpty() && change.changedNames().stream().anyMatch(narrowedNames::containsKey)
+                : !change.changedNames().isEmpty();
     }
 
     /** These wait even if they change nothing, since they may be a second try. A role that they make has nothing to lose. */

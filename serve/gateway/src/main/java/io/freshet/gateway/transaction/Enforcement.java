@@ -23,7 +23,7 @@ import java.util.regex.Pattern;
  */
 public final class Enforcement {
     private static final Pattern MAY_NARROW = Pattern.compile(
-            "(ALTER|DROP) (TABLE|(MATERIALIZED )?VIEW|FUNCTION|SCHEMA|OWNED)|CREATE (VIEW|FUNCTION)|REASSIGN OWNED");
+            "(ALTER|DROP) (TABLE|(MATERIALIZED )?VIEW|FUNCTION|SCHEMA|OWNED)|CREATE (VIEW|FUNCTION)|REASSIGN OWNED|DROP SOURCE");
 
     /** The controller waits for the gateways at any revocation, even that of a role which doesn't exist. */
     private static final CatalogChange WAIT = new CatalogChange.ChangeRole(new RoleChange.Drop(Long.MIN_VALUE));

@@ -72,6 +72,7 @@ class StaleCatalogSimulationTest {
                 "ALTER ROLE leaver NOLOGIN",
                 "DROP VIEW IF EXISTS shown",
                 "BEGIN; DROP VIEW IF EXISTS shown; COMMIT",
+                "BEGIN; DROP VIEW shown; CREATE VIEW shown AS SELECT 1; COMMIT",
                 "ALTER VIEW owned OWNER TO freshet",
                 "BEGIN; REASSIGN OWNED BY other TO freshet; COMMIT",
                 "CREATE OR REPLACE VIEW shown AS SELECT id FROM a.t WHERE false"
@@ -92,6 +93,7 @@ class StaleCatalogSimulationTest {
             assertThat(answer.state()).isEqualTo("40003");
             assertThat(answer.message()).contains("gateway-2 could not be reached");
         }
+        assertThat(admin.run("DROP SOURCE IF EXISTS gone").state()).isEqualTo("40003");
         assertThat(admin.run("CREATE VIEW own AS SELECT 1").state()).isNull();
         assertThat(admin.run("DROP VIEW own").state()).isNull();
 
