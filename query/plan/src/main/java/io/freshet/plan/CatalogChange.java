@@ -52,6 +52,7 @@ public sealed interface CatalogChange permits Premise, CatalogChange.Step {
      * @param revision rises with each change to the tables, so that a deposed capture leader can't bring old ones back
      * @param lost the identities of tables, columns and labels that can't be told from others. It is null in a log of
      *     format 4 or earlier, whose replay must freeze no view.
+     * @param apart true if the views that are frozen switch each by itself, and null if all these views switch together
      */
     @Tag(7)
     record FollowTables(
@@ -59,9 +60,11 @@ public sealed interface CatalogChange permits Premise, CatalogChange.Step {
             long revision,
             List<TableDef> tables,
             List<Replanned> views,
-            @Nullable List<Long> lost) implements Step {
+            @Nullable List<Long> lost,
+            @Since(6) @Nullable Boolean apart)
+            implements Step {
         public FollowTables(long source, long revision, List<TableDef> tables, List<Replanned> views) {
-            this(source, revision, tables, views, null);
+            this(source, revision, tables, views, null, null);
         }
     }
 

@@ -231,12 +231,7 @@ final class CatalogEdit {
                 || next.replacements.requested().stream()
                         .anyMatch(
                                 view -> view.sources().contains(source.name()) && tables.isStale(view.guardedPlan()))) {
-            next.replacements.force(
-                    source.name(),
-                    change.views().stream().map(CatalogChange.Replanned::view).toList(),
-                    next.version(),
-                    change.lost() != null,
-                    tables::awaitsCopy);
+            next.replacements.force(source.name(), change, next.version(), tables::awaitsCopy);
         }
         if (change.lost() != null) {
             next.replacements.freezeRetired(tables::awaitsCopy);

@@ -332,11 +332,13 @@ public final class Replacements {
      * Freezes the views that these definitions replace, or starts to close them at once, since they would be wrong from now on. Whatever
      * else was being replaced over the source is given up.
      *
-     * @param views they include one for each view that is frozen, if there are any
-     * @param freezes false while a log of format 4 or earlier is replayed, which knew only of closing
+     * @param change its definitions include one for each view that is frozen, if there are any
      * @param awaitsCopy whether a definition reads a table that is being copied
      */
-    void force(String source, List<ViewDef> views, long batch, boolean freezes, Predicate<ViewDef> awaitsCopy) {
+    void force(String source, CatalogChange.FollowTables change, long batch, Predicate<ViewDef> awaitsCopy) {
+        List<ViewDef> views =
+                change.views().stream().map(CatalogChange.Replanned::view).toList();
+        boolean freezes = change.lost() != null;
         for (List<ViewDef> members : switches()) {
             if (members.stream().anyMatch(this::replacesFrozen)
                     ? !views.isEmpty()
@@ -350,13 +352,14 @@ public final class Replacements {
                 giveUp(members, conflict.error());
             }
         }
-        views.forEach(view -> requests.add(newRequest(view, batch, freezes ? true : null)));
+        for (ViewDef view : views) {
+            boolean alone = change.apart() != null && (awaitsCopy.test(view) || replacesFrozen(view));
+            requests.add(newRequest(view, alone ? -view.id() : batch, freezes ? true : null));
+        }
         drafts = Drafts.derive(named, new ViewNames(requested()), drafts, batch);
+        Set<Long> forced = relationsOf(views);
         switches().stream()
-                .filter(members -> members.stream()
-                        .anyMatch(draft -> requestFor(draft)
-                                .filter(own -> own.batch == batch)
-                                .isPresent()))
+                .filter(members -> members.stream().anyMatch(draft -> forced.contains(draft.relation())))
                 .forEach(members -> freezeOrClose(members, awaitsCopy.and(_ -> freezes)));
     }
 

@@ -267,6 +267,24 @@ class EarlierIdentitiesTest {
         assertThat(granted()).isEqualTo(Stream.ofNullable(granted).toList());
     }
 
+    @Test
+    void aViewThatWaitsForItsTablesCopyHoldsUpNoOther() {
+        restore(in("one", 10, "t k; u k"));
+        run("CREATE MATERIALIZED VIEW of_t AS TABLE s.t");
+        run("CREATE MATERIALIZED VIEW of_u AS TABLE s.u");
+        for (String name : List.of("t", "u")) {
+            List<TableDef> tables = catalog.tablesOf("s").stream()
+                    .map(table -> table.name().equals(name)
+                            ? table.with(table.upstream().setAside(1))
+                            : table)
+                    .toList();
+            catalog = catalog.apply(Replanner.follow(catalog, SOURCE, catalog.version(), tables, lost, Schema::newId));
+        }
+
+        assertThat(catalog.replacements().frozen()).hasSize(2);
+        assertThat(catalog.replacements().switches()).hasSize(2);
+    }
+
     /** @param tables each one's name and columns, with semicolons between them */
     private static Layout.Table[] in(String database, long firstOid, String tables) {
         List<Layout.Table> all = new ArrayList<>();

@@ -1,5 +1,6 @@
 package io.freshet.sql.bind;
 
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.SqlType;
@@ -86,7 +87,8 @@ public final class Replanner {
                 revision,
                 tables,
                 replan(catalog.withTables(source.name(), tables, lost), source.name(), lost, newIds),
-                lost.stream().sorted().toList());
+                lost.stream().sorted().toList(),
+                ClusterVersion.spoken() >= 6 ? true : null);
     }
 
     /**
