@@ -25,4 +25,4 @@ Two more stalls of the kind were mended later.
 
 `PostgresMembersTest.membersThatComeAndGoWithoutAPauseStallNoOtherTable` timed out once in its first 18 runs with partitions, on a busy machine, and left no evidence. A guess is that the server's decoder was slower than the DDL. The test now reports what it waited for.
 
-**Left.** A migration that alters hundreds of tables in turn, each once, gives no moment until it pauses.
+A migration that alters hundreds of tables in turn [needed another fix](migration-of-many-tables-stalls-every-view.md).

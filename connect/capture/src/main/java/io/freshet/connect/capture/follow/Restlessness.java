@@ -11,6 +11,14 @@ final class Restlessness {
     private static final Duration LONGEST_STREAK = Duration.ofMillis(600);
     private static final int LEAST_ALTERATIONS = 3;
 
+    /** The same for alterations of any tables, as in a migration that goes through hundreds. */
+    private static final Duration LONGEST_MIGRATION = Duration.ofSeconds(1);
+
+    private static final int LEAST_STEPS = 5;
+
+    /** Stands for them all. It is no table's id. */
+    private static final long ANY_TABLE = -1;
+
     /** A table that is left alone for this long is done with. */
     private static final Duration CALM = Duration.ofMillis(500);
 
@@ -45,6 +53,17 @@ final class Restlessness {
                         last.length() + 1 >= LEAST_ALTERATIONS && now - last.firstNanos() >= LONGEST_STREAK.toNanos());
         streaks.put(tableId, streak);
         return streak.restless();
+    }
+
+    /** Returns whether alterations of one table or another have kept the source from a moment for too long. */
+    boolean onAnyAltered(long position) {
+        long now = env.nanoTime();
+        Streak last = streaks.get(ANY_TABLE);
+        Streak streak = last == null || last.moments() != log.momentsFound()
+                ? new Streak(now, now, 1, position, log.momentsFound(), false)
+                : new Streak(last.firstNanos(), now, last.length() + 1, position, last.moments(), false);
+        streaks.put(ANY_TABLE, streak);
+        return streak.length() >= LEAST_STEPS && now - streak.firstNanos() >= LONGEST_MIGRATION.toNanos();
     }
 
     /** To be called after a batch that altered nothing. */

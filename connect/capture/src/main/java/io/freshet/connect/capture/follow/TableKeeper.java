@@ -134,6 +134,7 @@ final class TableKeeper {
         CopyPlan plan = new CopyPlan(attempt.env.random(), copier, described.decodedAfter());
         copier.tableIds().stream().filter(id -> !has(id)).forEach(plan::end);
         Set<Long> restless = new LinkedHashSet<>();
+        boolean starved = !described.altered().isEmpty() && restlessness.onAnyAltered(origin.describedAt());
         for (TableDef table : tables.definitions()) {
             long id = table.id();
             boolean beside = table.copiedAt() != Upstream.COPYING;
@@ -141,7 +142,7 @@ final class TableKeeper {
                 copier.distrustChunks(id);
                 plan.follow(id, before.getOrDefault(id, List.of()), parts.getOrDefault(id, List.of()), beside);
                 if (before.containsKey(id)
-                        && restlessness.onAltered(id, origin.describedAt())
+                        && (restlessness.onAltered(id, origin.describedAt()) || starved)
                         && beside
                         && snapshot == Revision.Snapshot.NONE) {
                     restless.add(id);
