@@ -74,9 +74,16 @@ public final class LeaderMark {
         return true;
     }
 
-    /** The leader's lock comes first, or the session would look like another's for an instant. */
+    /**
+     * The leader's lock comes first, or the session would look like another's for an instant. It may then idle for ever, if the next
+     * leader will be able to end it.
+     */
     void putOn(Session session) throws SQLException {
-        tryIn(session, "SELECT CASE WHEN " + lock(leader) + " THEN " + lock(source) + " END");
+        tryIn(session, """
+                SELECT CASE WHEN NOT %s THEN NULL WHEN NOT %s THEN NULL
+                  WHEN has_function_privilege('pg_terminate_backend(int, bigint)', 'EXECUTE')
+                    AND has_table_privilege('pg_locks', 'SELECT') AND has_table_privilege('pg_stat_activity', 'SELECT')
+                  THEN set_config('idle_session_timeout', '0', false) END""".formatted(lock(leader), lock(source)));
     }
 
     private static String lock(long key) {

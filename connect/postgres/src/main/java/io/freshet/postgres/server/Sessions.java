@@ -28,6 +28,7 @@ public final class Sessions implements AutoCloseable {
      * Values come as text, so their forms must not depend on the server's settings. Nor may its timeouts apply. It sets nothing
      * unless the server's process was started by this very login: a pooler would pass it on to an application.
      */
+    @SuppressWarnings("InlineFormatString") // Long queries read better with names.
     private static final String SETTINGS = """
             WITH known AS MATERIALIZED (SELECT name, source FROM pg_settings)
             SELECT set_config(name, wanted, false) FROM known JOIN (VALUES
@@ -35,8 +36,11 @@ public final class Sessions implements AutoCloseable {
                 ('bytea_output', 'hex'), ('standard_conforming_strings', 'on'), ('row_security', 'off'), ('jit', 'off'),
                 ('synchronous_commit', 'local'), ('tcp_keepalives_idle', '10'), ('default_transaction_read_only', 'off'),
                 ('statement_timeout', '0'), ('lock_timeout', '0'), ('transaction_timeout', '0'),
-                ('idle_session_timeout', '0'), ('idle_in_transaction_session_timeout', '0')) settings(name, wanted) USING (name)
+                ('idle_session_timeout', '%s'), ('idle_in_transaction_session_timeout', '0')) settings(name, wanted) USING (name)
             WHERE (SELECT bool_and(source = 'client') FROM known WHERE name IN ('search_path', 'default_transaction_isolation'))""";
+
+    /** A server has few WAL senders, and the next leader can free only those with a {@link LeaderMark}. */
+    private static final String UNMARKED_IDLE_LIMIT = "20s";
 
     /** How PgBouncer refuses settings at login. */
     private static final String REFUSED_BY_POOLER = "unsupported startup parameter";
@@ -130,8 +134,8 @@ public final class Sessions implements AutoCloseable {
     }
 
     /** Gives a new session its settings, or fails and leaves it as it was. */
-    static void configure(Session session) throws SQLException {
-        if (session.all(SETTINGS, _ -> true).isEmpty()) {
+    static void configure(Session session, String idleLimit) throws SQLException {
+        if (session.all(SETTINGS.formatted(idleLimit), _ -> true).isEmpty()) {
             throw new Pooled();
         }
     }
@@ -148,10 +152,15 @@ public final class Sessions implements AutoCloseable {
                         row -> row.getString(1)));
     }
 
+    private boolean isLeadersSender(Properties properties) {
+        return mark != null && properties.containsKey("replication");
+    }
+
     private Connection connect(PostgresSourceDef.Server server, Duration timeout, Properties properties)
             throws SQLException {
         properties.putAll(Urls.properties(server, config));
-        properties.setProperty("options", (properties.getProperty("options", "") + AT_LOGIN).strip());
+        String limit = isLeadersSender(properties) ? " -c idle_session_timeout=" + UNMARKED_IDLE_LIMIT : "";
+        properties.setProperty("options", (properties.getProperty("options", "") + AT_LOGIN + limit).strip());
         properties.setProperty("ApplicationName", "freshet");
         properties.setProperty("preferQueryMode", "simple");
         properties.setProperty("assumeMinServerVersion", "10");
@@ -174,7 +183,7 @@ public final class Sessions implements AutoCloseable {
             if (closed) {
                 session.close();
             }
-            configure(session);
+            configure(session, isLeadersSender(properties) ? UNMARKED_IDLE_LIMIT : "0");
             pinCurrency(server, session);
             if (mark != null) {
                 mark.putOn(session);

@@ -3,8 +3,13 @@ package io.freshet.postgres.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.plan.PostgresSourceDef;
+import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.servers.PostgresServer;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 
 class LeaderMarkTest {
@@ -84,6 +89,25 @@ class LeaderMarkTest {
             assertThat(session.all(
                             "SELECT FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()", _ -> true))
                     .isEmpty();
+        }
+    }
+
+    @Test
+    void onlyASenderThatTheNextLeaderCanEndMayIdleForEver() throws Exception {
+        ClusterConfig config = ClusterConfig.of(List.of());
+        PostgresServer postgres = PostgresServer.shared();
+        try (Session admin = new Session(postgres.newDatabase(), _ -> {});
+                Sessions sessions = new Sessions(config, leaderOf(4))) {
+            admin.execute("CREATE USER idling REPLICATION PASSWORD 'idling'");
+            String database = admin.one("SELECT current_database()", row -> row.getString(1));
+            PostgresSourceDef.Server server = Urls.parse(
+                    "primary", "postgres://idling:idling@127.0.0.1:%d/%s".formatted(postgres.port(), database), config);
+            Callable<String> limit = () -> sessions.openForReplication(server, Duration.ZERO)
+                    .one("SHOW idle_session_timeout", row -> row.getString(1));
+
+            assertThat(limit.call()).isEqualTo("0");
+            admin.execute("REVOKE EXECUTE ON FUNCTION pg_terminate_backend FROM PUBLIC");
+            assertThat(limit.call()).isEqualTo("20s");
         }
     }
 

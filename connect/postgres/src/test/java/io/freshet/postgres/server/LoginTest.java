@@ -24,7 +24,7 @@ class LoginTest {
                     "SET search_path = pg_catalog, pg_temp; SET default_transaction_isolation = 'read committed'");
             List<String> before = pooled.all(SETTINGS, row -> row.getString(1));
 
-            assertThatThrownBy(() -> Sessions.configure(pooled)).hasMessageContaining("pooler");
+            assertThatThrownBy(() -> Sessions.configure(pooled, "0")).hasMessageContaining("pooler");
             assertThat(pooled.all(SETTINGS, row -> row.getString(1))).isEqualTo(before);
         }
     }
