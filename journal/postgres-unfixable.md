@@ -1,10 +1,10 @@
 # What a follower of PostgreSQL can't know
 
-Each of these was looked at again for a fix. All come from reasoning, and none from a run.
+Each of these was looked at again for a fix.
 
 ## A promotion that Freshet can't see
 
-A server that is not listed, or can't be reached, is promoted while the old primary and its standbys go on answering. Views follow the old primary, and call themselves fresh.
+A server that is not listed, or can't be reached, is promoted while the old primary and its standbys go on answering. Views follow the old primary, and call themselves fresh. `wrong/unlisted-promotion-leaves-views-on-the-old-primary` shows it.
 
 No fix is possible from the servers that Freshet can reach. Take two runs. In both a standby loses its connection to the primary. In one it has crashed, and in the other it is promoted. A promotion writes only to the promoted server, so every reachable server gives the same answers in both. In the first, views must go on.
 
@@ -18,7 +18,7 @@ With a synchronous standby that is promoted, the old primary acknowledges nothin
 
 ## A machine that is restored with its memory
 
-A server that has never restarted is taken to have its history. One that is put back from a snapshot of its memory has the same start time. Freshet looks at its log files first, and stops if they lack the last commit or end before it. So this passes only if the slot is gone, the log has passed the old end, and that part of it has been recycled, all before Freshet connects again.
+A server that has never restarted is taken to have its history. One that is put back from a snapshot of its memory has the same start time. Freshet looks at its log files first, and stops if they lack the last commit or end before it. So this passes only if the slot is gone, the log has passed the old end, and that part of it has been recycled, all before Freshet connects again. `wrong/machine-restored-with-its-memory-passes-unnoticed` shows it, with a faked clock for the start time.
 
 That is just how a server looks whose slot was invalidated by `max_slot_wal_keep_size`, which is promised to cost only a snapshot.
 
@@ -35,4 +35,4 @@ If a table has no key, not even [one that its partitions keep](bugs/new-partitio
 
 ## An election during a server's shutdown
 
-A server that is shutting down takes no new connection. If the capture leader fails then, its successor can't confirm the last commits, and `pg_upgrade` refuses the slot. To confirm them before they are logged would [cost a snapshot at every restart](bugs/slot-makes-pg-upgrade-fail.md). Starting the server and stopping it again mends it.
+A server that is shutting down takes no new connection. If the capture leader fails then, its successor can't confirm the last commits, and `pg_upgrade` refuses the slot. To confirm them before they are logged would [cost a snapshot at every restart](bugs/slot-makes-pg-upgrade-fail.md). To confirm them only when the lead is lost would turn a refusal that costs a restart into a snapshot that can cost hours. A deposed leader could pass its stream on to the new one, but not a dead one, nor one whose election came just before the shutdown. Starting the server and stopping it again mends it.
