@@ -10,5 +10,20 @@ Script: `promise/xact-status-goes-back-from-committed`. Found by a model testing
 
 **Test.** `MigrationRecordsSimulationTest.aGatewayThatIsCutOffDoesNotCallACommittedTransactionUndecided`.
 
-**Cost.** A program that polls gets an error during a long outage. While a transaction's gateway is lost, a source without a quorum still keeps it from being called `aborted`, even one that it never used:
-an id is given before a source is named, so only the lost gateway knew. To log the choice of source would put the controller in the path of commits. That is open, as `promise/xact-status-waits-for-a-source-that-was-never-used`.
+**Cost.** A program that polls gets an error during a long outage.
+
+## A source that it never used
+
+Script: `promise/xact-status-waits-for-a-source-that-was-never-used`. Found by the developer, by reading.
+
+**How it showed.** While a transaction's gateway was lost, any source without a quorum kept it from being called `aborted`.
+
+**Cause.** An id is given before a source is named, so only the lost gateway knew.
+
+**Fix.** An open transaction tells its primary once it can commit nowhere else, and that one's bar then settles it. To log the choice at the controller was rejected, since commits would then need that.
+
+**Test.** `MigrationRecordsSimulationTest.aSourceThatIsDownHidesOnlyTheFatesOfThoseThatMayHaveUsedIt`.
+
+**Cost.** One message for such a transaction, from cluster version 6 on.
+
+**Left.** Every source is still needed if no write had been answered, if all followed a savepoint, or if the primary has changed. In the first two cases the source that is down may really have committed it.

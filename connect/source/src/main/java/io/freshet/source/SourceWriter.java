@@ -29,6 +29,9 @@ public interface SourceWriter {
      */
     void decide(TransactionId transaction, boolean bars, Duration timeout, Consumer<Optional<Fate>> callback);
 
+    /** Tells the primary, if there is one, that a transaction can commit at no other source. */
+    void tie(TransactionId transaction);
+
     /** Says that its whole process has been paused since then. */
     void notePause(long sinceNanos);
 

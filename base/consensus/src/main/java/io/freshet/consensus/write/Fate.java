@@ -1,5 +1,6 @@
 package io.freshet.consensus.write;
 
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 
 /** What one log, or all of them, can say of a transaction that has an id. */
@@ -17,5 +18,9 @@ public enum Fate {
     FORGOTTEN,
     /** No transaction has had this id yet. */
     @Tag(5)
-    UNISSUED
+    UNISSUED,
+    /** It is aborted here, and no other source can have committed it. */
+    @Tag(6)
+    @Since(6)
+    ABORTED_AT_ITS_SOURCE
 }

@@ -5,6 +5,7 @@ import io.freshet.consensus.client.WriteRequest;
 import io.freshet.consensus.write.Fate;
 import io.freshet.consensus.write.Stamp;
 import io.freshet.consensus.write.TransactionId;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.runtime.Env;
@@ -49,6 +50,13 @@ public final class PrimaryWriter implements SourceWriter {
     @Override
     public void decide(TransactionId transaction, boolean bars, Duration timeout, Consumer<Optional<Fate>> callback) {
         primary.send(new Question(transaction, bars, timeout, callback));
+    }
+
+    @Override
+    public void tie(TransactionId transaction) {
+        if (ClusterVersion.spoken() >= 6) {
+            primary.tell(new WriterProtocol.Tied(transaction));
+        }
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.freshet.consensus.write.TransactionId;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.state.Database;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -17,12 +18,17 @@ import java.util.function.Consumer;
  * have been told that the transaction is aborted.
  */
 final class Clearance {
+    private static final int MOST_TIED = 1 << 14;
+
     private final Database database;
     private final Proposer proposer;
     private final Runnable onDecided;
 
     /** How many entries about each transaction have been proposed and not applied. */
     private final Map<TransactionId, Integer> deciding = new HashMap<>();
+
+    /** The latest transactions that can commit at no other source. Forgetting one only means that those must be asked too. */
+    private final LinkedHashSet<TransactionId> tied = new LinkedHashSet<>();
 
     Clearance(Database database, Proposer proposer, Runnable onDecided) {
         this.database = database;
@@ -54,12 +60,23 @@ final class Clearance {
 
     /** Answers with the transaction's fate here. With {@code bars}, that is to be barred unless it has been committed. */
     void decide(TransactionId transaction, boolean bars, Consumer<Fate> answer) {
-        Runnable tell = () -> proposer.whenAcknowledged(() -> answer.accept(fates().of(transaction)));
+        Runnable tell = () -> proposer.whenAcknowledged(() -> answer.accept(fateOf(transaction)));
         if (bars && fates().of(transaction) == Fate.UNDECIDED) {
             log(transaction, new LogEntry.Bar(transaction), tell);
         } else {
             tell.run();
         }
+    }
+
+    void noteTied(TransactionId transaction) {
+        if (tied.add(transaction) && tied.size() > MOST_TIED) {
+            tied.removeFirst();
+        }
+    }
+
+    private Fate fateOf(TransactionId transaction) {
+        Fate fate = fates().of(transaction);
+        return fate == Fate.ABORTED && tied.contains(transaction) ? Fate.ABORTED_AT_ITS_SOURCE : fate;
     }
 
     /** Logs an entry that decides a transaction, behind every commit so far. */

@@ -208,6 +208,10 @@ final class Scheduler {
         }
     }
 
+    void noteTied(WriterProtocol.Tied tied) {
+        clearance.noteTied(tied.transaction());
+    }
+
     long quietSince(Table table) {
         return context.recentWrites().ofTable(table);
     }

@@ -6,6 +6,7 @@ import io.freshet.consensus.write.Stamp;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.Hashing;
 import io.freshet.core.SqlError;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.core.row.RowBatch;
 import io.freshet.plan.TableDef;
@@ -75,6 +76,11 @@ public final class WriterProtocol {
     /** Shows that the writer of a transaction that insists is still running, or that the transaction insists no more. */
     @Tag(5)
     public record Insists(long transaction, boolean still) implements Request {}
+
+    /** The transaction has written here, and can commit at no other source. */
+    @Tag(6)
+    @Since(6)
+    public record Tied(TransactionId transaction) implements Request {}
 
     /** What becomes of the workspace after a {@link Run}'s steps. */
     public enum Then {

@@ -47,7 +47,7 @@ final class TransactionFunctions {
     private static Datum status(TransactionId id, Fate fate) {
         return switch (fate) {
             case COMMITTED -> Datum.of("committed");
-            case ABORTED -> Datum.of("aborted");
+            case ABORTED, ABORTED_AT_ITS_SOURCE -> Datum.of("aborted");
             case UNDECIDED -> Datum.of("in progress");
             case FORGOTTEN -> Datum.NULL;
             case UNISSUED ->

@@ -39,6 +39,12 @@ public final class SourceWork {
     /** Whether a write stands. If all have been rolled back, the target checks them at the commit, unless another takes its place. */
     private boolean tied;
 
+    /** Whether a write stands that no rollback to a savepoint can undo. */
+    private boolean tiedForGood;
+
+    /** The transaction's id, until the target has been told that. */
+    private @Nullable TransactionId untold;
+
     /** The sources that the transaction's DDL has been prepared at. */
     private final Set<String> prepared = new TreeSet<>();
 
@@ -97,6 +103,24 @@ public final class SourceWork {
         var _ = cluster.writer(source);
         target = source;
         tied = true;
+    }
+
+    /** Notes that no savepoint comes before the last {@link #claim}. */
+    void tieForGood() {
+        tiedForGood = true;
+    }
+
+    void noteId(TransactionId id) {
+        untold = id;
+        tellOfTie();
+    }
+
+    /** The target can then give the transaction's fate alone, should this gateway be lost. */
+    private void tellOfTie() {
+        if (tiedForGood && untold != null && open.containsKey(written())) {
+            cluster.writer(written()).tie(untold);
+            untold = null;
+        }
     }
 
     /** Whether the commit can do without what was read of a source. */
@@ -389,6 +413,7 @@ public final class SourceWork {
             }
         }
         if (!ended) {
+            tellOfTie();
             histories.count();
         }
     }

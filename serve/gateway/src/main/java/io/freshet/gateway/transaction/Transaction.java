@@ -105,7 +105,11 @@ public final class Transaction implements ReadScope {
     public CompletableFuture<TransactionId> id(Job job) {
         return id != null
                 ? CompletableFuture.completedFuture(id)
-                : cluster.transactionIds().begin(job).thenApply(given -> id = given);
+                : cluster.transactionIds().begin(job).thenApply(given -> {
+                    id = given;
+                    sources.noteId(given);
+                    return given;
+                });
     }
 
     public Optional<TransactionId> assignedId() {
@@ -245,6 +249,9 @@ public final class Transaction implements ReadScope {
     public SourceWork write(TableDef table, String command) {
         checkWrite(readOnly, table, command, cluster.catalog());
         sources.claim(table.source());
+        if (savepoints.isEmpty()) {
+            sources.tieForGood();
+        }
         if (!user().mayRead(catalog(), table.id())) {
             sources.hideRowsInErrors();
         }

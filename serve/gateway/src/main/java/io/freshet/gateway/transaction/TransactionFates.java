@@ -29,6 +29,7 @@ public final class TransactionFates {
     /** Of the logs' answers, the first of these counts. An empty one stands for a log that gave none. */
     private static final List<Optional<Fate>> PRECEDENCE = List.of(
             Optional.of(Fate.COMMITTED),
+            Optional.of(Fate.ABORTED_AT_ITS_SOURCE),
             Optional.empty(),
             Optional.of(Fate.UNDECIDED),
             Optional.of(Fate.FORGOTTEN),

@@ -351,6 +351,21 @@ class MigrationRecordsSimulationTest {
     }
 
     @Test
+    void aSourceThatIsDownHidesOnlyTheFatesOfThoseThatMayHaveUsedIt() {
+        start(1);
+        succeed(one, "CREATE TABLE b.other (id int PRIMARY KEY)");
+        String turned = succeed(one, """
+                BEGIN; SELECT pg_current_xact_id(); SAVEPOINT s; UPDATE a.total SET n = 1; ROLLBACK TO s;
+                INSERT INTO b.other VALUES (1); COMMIT""");
+        String open = succeed(one, "BEGIN; SELECT pg_current_xact_id(); UPDATE a.total SET n = 1");
+        succeed(one, "TABLE a.total");
+        List.of("gateway-1", "b-1", "b-2", "b-3").forEach(name -> sim.node(name).kill());
+
+        assertThat(succeed(two, "SELECT pg_xact_status('" + open + "')")).isEqualTo("aborted");
+        assertThat(two.run("SELECT pg_xact_status('" + turned + "')").state()).isEqualTo("57P03");
+    }
+
+    @Test
     void rowsOfSeveralTablesLandAtOnePositionWhichTheClientIsTold() {
         start(1);
         succeed(one, "TRUNCATE a.total; INSERT INTO a.total VALUES (1, 5), (2, 6); " + migration(1));
