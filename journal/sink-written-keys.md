@@ -21,10 +21,8 @@ If it is lost, the digest may vouch for all keys.
 
 ## Tables of 0.4.0
 
-They have neither keys nor digest. The first claim presumes the keys from the rows' ages, before it renews the progress that they are compared with. It leaves out rows of a transaction's first command,
-since a sink's first command writes the progress. If the view's history reaches the table's frontier, as in an upgrade, the load replaces the presumption with the truth, and commits that even if it then refuses.
-
-A new sink does the same, if the table has every row that its view had then. What is left: the history is gone, and a user added rows in a later command of a transaction while 0.4.0 still wrote. Nothing tells those from rows that have left the view.
+They have neither keys nor digest. If the view's history reaches the table's frontier, as in an upgrade, a load of that version gives both, and commits them even if it then refuses.
+A new sink does the same, if the table has every row that its view had then. Without history, the first design presumed the keys from the rows' ages, which [deleted a user's row](bugs/sink-presumes-that-a-users-row-is-its-own.md).
 
 A holder of 0.4.0 that finds a null frontier or a staged load deletes every strange row. So until the cluster's version is raised, the progress shows neither, and going back loses nothing.
 
@@ -33,3 +31,11 @@ A holder of 0.4.0 that finds a null frontier or a staged load deletes every stra
 - A row that somebody adds now keeps the sink from being current until it is deleted, or the view gets its key. Meanwhile the sink loads again and again, with pauses of up to 30 s.
 - So a table is equal to its view only under the view's keys, where 0.4.0's repair deleted every strange row.
 - Each insert and delete also changes one indexed row of 8 bytes. A first load builds a second index, and a repair makes three more joins.
+
+## P189 and P192
+
+Both keep their words. P192 is of a row that a change meets, which so has one of the view's keys. `PostgresSinkTest.repairsATableThatWasChangedUnderIt` requires its repair, also beside another's row.
+
+P189 can't hold together with P120 once a user adds a row under another key: the table equals the view only if the sink deletes that row, and P120 has it refuse a table with such data. 0.4.0 kept neither.
+It left the row under a frontier until some repair deleted it. Now the refusal comes first, as for a repeated key under P117: the table has no frontier, so whenever it has one, it equals the view.
+The exception is [the time until an edit is found](bugs/sink-misses-rows-that-others-change.md), which is listed as open.

@@ -9,7 +9,7 @@
 **Fix.** The holder runs those first, and sets the server's idle timeout to 3 s. Only then does it ask its lease. It also closes a connection that is writing when the lease lapses, which ends the retries of Kafka's client.
 The statement waits for the lease and the 3 s.
 
-**What is left.** Kafka has no deadline for one request, only for a whole transaction, which may be a big repair. So if the release fails, a commit that a network or a paused gateway holds back can still arrive there.
+**What was left.** Kafka has no deadline for one request. That had [a fix of its own](stop-succeeds-while-a-commit-is-on-its-way.md).
 
 **Test.** `TableIntegrityTest.commitsNothingAfterADropThatCouldNotLogIn`.
 

@@ -8,8 +8,10 @@
 
 **Fix.** It takes the table. At a trade it drops the index, updates the rows and makes the index again, in one transaction. Going by way of null was rejected: triggers would see rows that never existed, and a cascade would spread the null.
 
-**What is left.** A trade still holds the sink up, with the advice to make the constraint deferrable, if the role doesn't own the table, a foreign key refers to that very index, or the index is partitioned or has
-properties that its definition lacks: `bugs/hang/sink-stops-when-rows-trade-a-value-that-a-foreign-key-names.py`.
+**A second fix.** A foreign key that referred to that very index kept it from being dropped: `bugs/hang/sink-stops-when-rows-trade-a-value-that-a-foreign-key-names.py`. It is now dropped and added with the index, which checks all its rows again.
+
+**What is left.** A trade still holds the sink up, with the advice to make the constraint deferrable, if the role doesn't own the tables, a foreign key has an `ON UPDATE` action that would be skipped, or the index is partitioned or has
+properties that its definition lacks.
 
 **Test.** `TableIntegrityTest.letsRowsTradeValuesThoughTheyMayNotBeDeleted`.
 

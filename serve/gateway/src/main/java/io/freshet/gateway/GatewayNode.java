@@ -1,6 +1,7 @@
 package io.freshet.gateway;
 
 import io.freshet.connect.api.SourceAdmin;
+import io.freshet.connect.sinks.SinkAdmin;
 import io.freshet.connect.sinks.SinkEnv;
 import io.freshet.connect.sinks.SinkHost;
 import io.freshet.connect.sinks.Targets;
@@ -72,20 +73,19 @@ public final class GatewayNode implements Node {
         Throttle throttle = new Throttle(env, controller, mirror);
 
         TransactionIds ids = new TransactionIds(env, controller);
-        NettyEnv watching = env.fork("monitor");
-        Monitor monitor =
-                new Monitor(new Cluster(watching, controller, mirror, meters, throttle, ids, admins, targets));
-        watching.execute(() -> {
-            RandomGenerator random = new SplittableRandom(watching.random().nextLong());
-            ViewRenewal.start(watching, controller, () -> Statements.newId(random));
-        });
-        SinkHost.start(new SinkEnv(
+        SinkAdmin sinks = SinkHost.start(new SinkEnv(
                 env.fork("sinks"),
                 controller,
                 mirror,
                 targets,
                 History.of(env.config())::shown,
                 SinkEnv.USUAL_PIECE_BYTES));
+        NettyEnv watching = env.fork("monitor");
+        Monitor monitor = new Monitor(new Cluster(watching, controller, mirror, meters, throttle, ids, admins, sinks));
+        watching.execute(() -> {
+            RandomGenerator random = new SplittableRandom(watching.random().nextLong());
+            ViewRenewal.start(watching, controller, () -> Statements.newId(random));
+        });
         Exhibitor exhibitor = new Exhibitor(watching);
         Users users = new Users(
                 env.config().get(ClusterSetting.PASSWORD), env.config().secret());
@@ -95,7 +95,7 @@ public final class GatewayNode implements Node {
             List<SqlServer> servers = new ArrayList<>();
             for (int i = 1; i <= kind.loopFactor * env.config().get(ClusterSetting.GATEWAY_LOOPS); i++) {
                 NettyEnv loop = env.fork(kind.name + "-" + i);
-                Cluster cluster = new Cluster(loop, controller, mirror, meters, throttle, ids, admins, targets);
+                Cluster cluster = new Cluster(loop, controller, mirror, meters, throttle, ids, admins, sinks);
                 SqlServer server = new SqlServer(cluster, new Feeds(cluster), users, directory, tls, kind.tick);
                 loop.spaceTurns(() -> RequestLoops.spacingNanos(server));
                 servers.add(server);
@@ -107,7 +107,7 @@ public final class GatewayNode implements Node {
         List<Listener.Server> http = new ArrayList<>();
         for (int i = 1; i <= env.config().get(ClusterSetting.GATEWAY_LOOPS); i++) {
             NettyEnv loop = env.fork("clients-" + i);
-            Cluster cluster = new Cluster(loop, controller, mirror, meters, throttle, ids, admins, targets);
+            Cluster cluster = new Cluster(loop, controller, mirror, meters, throttle, ids, admins, sinks);
             Feeds feeds = new Feeds(cluster);
             SqlServer server = new SqlServer(cluster, feeds, users, directory, tls);
             sql.add(new Listener.Server(loop, channel -> server.serve(channel, places)));

@@ -19,7 +19,7 @@ public record Holder(long cluster, long sink, long epoch, long token) {
     /** The token of a sink that has been stopped or dropped. It outranks every lease of its epoch. */
     static final long RELEASED = Long.MAX_VALUE;
 
-    private static final Comparator<Holder> RANK =
+    static final Comparator<Holder> RANK =
             Comparator.comparingLong(Holder::epoch).thenComparingLong(Holder::token);
 
     static Holder of(ClusterConfig config, SinkDef sink, long token) {

@@ -10,6 +10,13 @@ public interface Permit {
 
     boolean isValid();
 
+    /** A target calls it just before it sends a commit. */
+    default void beginCommit() throws TargetException {
+        require();
+    }
+
+    default void onCommitted() {}
+
     default void require() throws TargetException {
         if (!isValid()) {
             throw TargetException.unpermitted();

@@ -19,14 +19,14 @@ final class Releases {
     private record Attempt(SinkDef sink, long endedAt, Duration pause) {}
 
     private final SinkEnv env;
-    private final SinkAdmin admin;
+    private final Endings endings;
     private final Queue<Attempt> due = new ArrayDeque<>();
     private List<SinkDef> running = List.of();
     private boolean isAttempting;
 
-    Releases(SinkEnv env) {
+    Releases(SinkEnv env, Endings endings) {
         this.env = env;
-        this.admin = new SinkAdmin(env.loop(), env.targets());
+        this.endings = endings;
     }
 
     void follow(Catalog catalog) {
@@ -36,6 +36,7 @@ final class Releases {
             }
         }
         running = catalog.sinks().stream().filter(sink -> !sink.isStopped()).toList();
+        running.forEach(endings::onRunning);
     }
 
     private void attemptAfter(Duration pause, SinkDef sink, long endedAt) {
@@ -67,7 +68,7 @@ final class Releases {
 
     /** A login that is refused is not tried again. */
     private boolean isSettled(SinkDef sink) {
-        return admin.release(sink)
+        return endings.release(sink)
                 .filter(failure -> failure.kind() != TargetException.Kind.REFUSED)
                 .isEmpty();
     }

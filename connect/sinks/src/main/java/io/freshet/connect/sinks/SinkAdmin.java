@@ -9,10 +9,9 @@ import io.freshet.runtime.Env;
 import io.freshet.sql.ast.SinkStatement;
 import io.freshet.sql.bound.Bound;
 import java.time.Duration;
-import java.util.Optional;
 
 /** Settles with its target what a statement makes of a sink. Its methods block, and refuse with a {@link SqlException}. */
-public record SinkAdmin(Env env, Targets targets) {
+public record SinkAdmin(Env env, Targets targets, Endings endings) {
     /** So long after a sink has ended in the catalog, no holder begins a commit, whether or not its target was released. */
     public static final Duration HOLDERS_TERM = CatalogLease.TERM;
 
@@ -38,18 +37,6 @@ public record SinkAdmin(Env env, Targets targets) {
     /** The sink with an epoch that outranks whoever has written its target. */
     public SinkDef start(Bound.StartSink start, Catalog catalog) {
         return started(start.sink(), inspect(start.sink(), start.view()), catalog);
-    }
-
-    /** Releases the target of a sink that has been stopped or dropped, and gives the failure if it can't. */
-    public Optional<TargetException> release(SinkDef ended) {
-        try {
-            targets.release(ended.destination(), Holder.of(env.config(), ended, Holder.RELEASED), HOLDERS_TERM);
-            return Optional.empty();
-        } catch (TargetException e) {
-            return Optional.of(e);
-        } catch (RuntimeException e) {
-            return Optional.of(TargetException.refusal(e.toString()));
-        }
     }
 
     /** The clock orders it after a sink that was started but has yet to claim the target. */

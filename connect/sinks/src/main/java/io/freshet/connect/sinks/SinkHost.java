@@ -5,6 +5,7 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.SinkDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.read.Wanted;
+import io.freshet.runtime.net.Calls;
 import io.freshet.storage.Storage;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ public final class SinkHost {
     private final Storage storage;
     private final CatalogLease lease;
     private final Releases releases;
+    private final LastCommits commits;
     private final Map<Long, SinkJob> jobs = new LinkedHashMap<>();
     private final Set<Class<? extends SinkDef.Destination>> rehearsed = new HashSet<>();
     private Map<Long, Long> tokens = Map.of();
@@ -36,20 +38,27 @@ public final class SinkHost {
     private boolean isRenewing;
     private boolean isAskingStores;
 
-    private SinkHost(SinkEnv env) {
+    private SinkHost(SinkEnv env, Endings endings) {
         this.env = env;
         this.storage = new Storage(env.loop(), () -> env.loop().mapMemoryBytes() / MEMORY_SHARE);
         this.lease = new CatalogLease(env);
-        this.releases = new Releases(env);
+        this.releases = new Releases(env, endings);
+        this.commits = endings.commits();
     }
 
-    /** Any thread may call it. */
-    public static void start(SinkEnv env) {
+    /** Gives what statements need. Any thread may call it. */
+    public static SinkAdmin start(SinkEnv env) {
+        Endings endings = new Endings(env.loop(), env.targets());
         env.loop().execute(() -> {
-            SinkHost host = new SinkHost(env);
+            SinkHost host = new SinkHost(env, endings);
+            Calls.serve(
+                    env.loop().network(),
+                    LastCommits.PROTOCOL,
+                    (question, reply) -> reply.accept(host.commits.accountOf(question.sink())));
             env.loop().every(RENEWAL_PERIOD, host::tick);
             env.loop().every(STANDBY_PERIOD, host::standBy);
         });
+        return new SinkAdmin(env.loop(), env.targets(), endings);
     }
 
     private void tick() {
@@ -128,7 +137,7 @@ public final class SinkHost {
         for (SinkDef sink : catalog.sinks()) {
             Long token = tokens.get(sink.id());
             if (token != null && !sink.isStopped() && env.controller().isCatalogConfirmed()) {
-                jobs.computeIfAbsent(sink.id(), _ -> new SinkJob(env, storage, lease, sink, token));
+                jobs.computeIfAbsent(sink.id(), _ -> new SinkJob(env, storage, lease, commits, sink, token));
             }
         }
     }

@@ -32,6 +32,7 @@ final class SinkJob {
     private final SinkEnv env;
     private final Storage storage;
     private final CatalogLease lease;
+    private final LastCommits commits;
     private final SinkDef sink;
     private final Holder holder;
     private @Nullable SinkSession session;
@@ -56,10 +57,11 @@ final class SinkJob {
     private boolean distrustsShown;
     private boolean distrustsStaged;
 
-    SinkJob(SinkEnv env, Storage storage, CatalogLease lease, SinkDef sink, long token) {
+    SinkJob(SinkEnv env, Storage storage, CatalogLease lease, LastCommits commits, SinkDef sink, long token) {
         this.env = env;
         this.storage = storage;
         this.lease = lease;
+        this.commits = commits;
         this.sink = sink;
         this.holder = Holder.of(env.loop().config(), sink, token);
         this.fedAt = env.loop().nanoTime();
@@ -279,7 +281,13 @@ final class SinkJob {
         try {
             SinkColumns columns = SinkColumns.of(sink, view);
             session = new SinkSession(
-                    env, storage, this, view, columns, env.targets().open(sink.destination(), columns, patience));
+                    env,
+                    storage,
+                    this,
+                    view,
+                    columns,
+                    env.targets().open(sink.destination(), columns, patience),
+                    commits.newSender(holder, this::mayWrite));
             session.claim(holder);
         } catch (SqlException e) {
             onViewFailure(e);

@@ -33,6 +33,7 @@ final class SinkSession implements ViewIntake.Listener {
     private final ViewDef view;
     private final SinkColumns columns;
     private final Target target;
+    private final LastCommits.Sender sender;
     private @Nullable ViewIntake intake;
     /** What the target has stored. Null until a load has ended. */
     private @Nullable ViewVersion stored;
@@ -53,18 +54,26 @@ final class SinkSession implements ViewIntake.Listener {
     private long storedAt;
     private boolean isClosed;
 
-    SinkSession(SinkEnv env, Storage storage, SinkJob job, ViewDef view, SinkColumns columns, Target target) {
+    SinkSession(
+            SinkEnv env,
+            Storage storage,
+            SinkJob job,
+            ViewDef view,
+            SinkColumns columns,
+            Target target,
+            LastCommits.Sender sender) {
         this.env = env;
         this.storage = storage;
         this.job = job;
         this.view = view;
         this.columns = columns;
         this.target = target;
+        this.sender = sender;
         this.storedAt = env.loop().nanoTime() - QUIET_NANOS;
     }
 
     void claim(Holder holder) {
-        call(() -> target.claim(holder, job::mayWrite), claim -> {
+        call(() -> target.claim(holder, sender), claim -> {
             switch (claim) {
                 case Target.Outranked(Holder by) -> job.onOutranked(by);
                 case Target.Granted granted -> start(job.onClaimed(granted));
@@ -181,6 +190,7 @@ final class SinkSession implements ViewIntake.Listener {
                 },
                 _ -> {
                     isVerifying = false;
+                    sender.onVerified(calledAt);
                     verifiedAt = env.loop().nanoTime();
                     advance();
                 });

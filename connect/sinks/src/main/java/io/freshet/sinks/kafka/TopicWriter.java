@@ -86,8 +86,9 @@ final class TopicWriter {
         // The client's commit has been seen to overtake a record that was sent just before it: see journal/sinks.md.
         flush();
         var _ = stored.get();
-        permit.require();
+        permit.beginCommit();
         producer.commitTransaction();
+        permit.onCommitted();
         isInTransaction = false;
         awaitingMarkers = Set.copyOf(written);
         written.clear();

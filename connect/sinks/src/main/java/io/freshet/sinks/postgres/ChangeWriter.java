@@ -104,7 +104,7 @@ final class ChangeWriter {
         if (!result.getBoolean(2)) {
             throw alteredValue();
         }
-        gained = gained.plus(Digest.read(result, 3)).minus(Digest.read(result, 6));
+        gained = gained.plus(Digest.read(result, 3)).minus(Digest.read(result, 7));
     }
 
     private List<Column> columnsOf(Operation operation) {
@@ -166,7 +166,7 @@ final class ChangeWriter {
 
     /** The rest of a query, from statements that give the hashes of the old rows and of the new. */
     private String tally(@Nullable String before, @Nullable String after) {
-        String none = "SELECT 0::int8 AS k, 0::int8 AS v WHERE false";
+        String none = "SELECT 0::int8 AS k, 0::int8 AS v, NULL::int8[] AS c WHERE false";
         String verdict = after == null
                 ? "lost.n, true"
                 : "made.n, made.v = (SELECT sum("
@@ -174,7 +174,7 @@ final class ChangeWriter {
         return ", old_rows AS (" + Objects.requireNonNullElse(before, none) + "), new_rows AS ("
                 + Objects.requireNonNullElse(after, none) + "), " + keys.following("old_rows", "new_rows") + " SELECT "
                 + verdict + ", made.*, lost.* FROM ("
-                + Digest.sumOf("new_rows") + ") made, (" + Digest.sumOf("old_rows") + ") lost";
+                + Digest.sumOf(table, "new_rows") + ") made, (" + Digest.sumOf(table, "old_rows") + ") lost";
     }
 
     private static List<Object> arraysOf(List<Column> columns, List<Texts> texts) {

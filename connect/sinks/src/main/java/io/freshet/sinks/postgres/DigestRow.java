@@ -1,8 +1,11 @@
 package io.freshet.sinks.postgres;
 
+import static java.util.stream.Collectors.joining;
+
 import io.freshet.connect.sinks.TargetException;
 import io.freshet.connect.sinks.ViewVersion;
 import io.freshet.plan.ColumnDef;
+import io.freshet.postgres.server.Session;
 import io.freshet.sinks.postgres.TargetConnection.Write;
 import java.sql.SQLException;
 import java.util.List;
@@ -17,7 +20,7 @@ final class DigestRow {
 
     private static final String COLUMNS = """
             moment int8 NOT NULL, key_columns text[] NOT NULL, columns text[] NOT NULL, types text[] NOT NULL, view_types text[] NOT NULL,
-            row_count int8 NOT NULL, key_sum numeric NOT NULL, value_sum numeric NOT NULL""";
+            row_count int8 NOT NULL, key_sum numeric NOT NULL, value_sum numeric NOT NULL, column_sums numeric[] NOT NULL""";
 
     /**
      * What the digest is of.
@@ -108,12 +111,33 @@ final class DigestRow {
 
     /** Whether the table's keys are those that were written. It reads the table through. */
     boolean matchesKeys(TableLayout layout, Subject subject) throws SQLException {
-        return subject.hasKeyIn(layout) && matches(layout, subject.key(), "key_sum");
+        return subject.hasKeyIn(layout) && connection.holds(hasSameKeys(layout, subject));
+    }
+
+    /** The same as a condition. */
+    String hasSameKeys(TableLayout layout, Subject subject) {
+        return matches(layout, "key_sum", sumOf(subject.key()));
+    }
+
+    /** The condition that some columns are left, and that each has the values that were written. */
+    String hasSameValuesLeft(TableLayout layout, Subject subject) {
+        List<String> left = subject.columns().stream()
+                .filter(column -> layout.attribute(column).isPresent())
+                .toList();
+        return left.isEmpty()
+                ? "false"
+                : matches(
+                        layout,
+                        left.stream()
+                                .map(column ->
+                                        "column_sums[" + (subject.columns().indexOf(column) + 1) + "]")
+                                .collect(joining(", ", "ARRAY[", "]")),
+                        left.stream().map(column -> sumOf(List.of(column))).collect(joining(", ", "ARRAY[", "]")));
     }
 
     /** Whether its rows are. Both are read in one snapshot, so the sink may write meanwhile. */
     boolean matchesRows(TableLayout layout, Subject subject) throws SQLException {
-        return matches(layout, subject.columns(), "value_sum");
+        return connection.holds(matches(layout, "value_sum", sumOf(subject.columns())));
     }
 
     boolean matchesCount(TableLayout layout) throws SQLException {
@@ -130,9 +154,10 @@ final class DigestRow {
         Subject subject = Subject.of(table);
         var _ = connection.query(
                 "INSERT INTO " + table() + """
-                 VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT (table_name) DO UPDATE
-                SET (moment, key_columns, columns, types, view_types, row_count, key_sum, value_sum) = (excluded.moment, excluded.key_columns,
-                    excluded.columns, excluded.types, excluded.view_types, excluded.row_count, excluded.key_sum, excluded.value_sum) RETURNING 1""",
+                 VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?::numeric[]) ON CONFLICT (table_name) DO UPDATE
+                SET (moment, key_columns, columns, types, view_types, row_count, key_sum, value_sum, column_sums) = (excluded.moment, excluded.key_columns,
+                    excluded.columns, excluded.types, excluded.view_types, excluded.row_count, excluded.key_sum, excluded.value_sum,
+                          excluded.column_sums) RETURNING 1""",
                 _ -> true,
                 name,
                 moment,
@@ -142,29 +167,28 @@ final class DigestRow {
                 subject.viewTypes().toArray(String[]::new),
                 digest.rows(),
                 digest.keys(),
-                digest.values());
+                digest.values(),
+                digest.columnsAsText());
     }
 
     void add(Digest gained, ViewVersion version) throws SQLException, TargetException {
         Write write = new Write(
                 "UPDATE " + table()
-                        + " SET moment = ?, row_count = row_count + ?, key_sum = key_sum + ?, value_sum = value_sum + ? WHERE table_name = ?",
-                List.of(version.moment(), gained.rows(), gained.keys(), gained.values(), name),
+                        + " SET moment = ?, row_count = row_count + ?, key_sum = key_sum + ?, value_sum = value_sum + ?,"
+                        + " column_sums = ARRAY(SELECT had + coalesce(more, 0) FROM unnest(column_sums, ?::numeric[]) sums(had, more)) WHERE table_name = ?",
+                List.of(version.moment(), gained.rows(), gained.keys(), gained.values(), gained.columnsAsText(), name),
                 1);
         if (!connection.write(write)) {
             throw ProgressRow.moved();
         }
     }
 
-    private boolean matches(TableLayout layout, List<String> columns, String sum) throws SQLException {
-        return !connection
-                .query(
-                        "SELECT FROM " + table() + " d, (SELECT count(*) AS n, coalesce(sum("
-                                + Digest.hashOf(columns)
-                                + "), 0) AS total FROM " + layout.quoted()
-                                + " t) found WHERE table_name = ? AND row_count = n AND " + sum + " = total",
-                        _ -> true,
-                        name)
-                .isEmpty();
+    private String matches(TableLayout layout, String noted, String found) {
+        return "EXISTS (SELECT FROM %s d, (SELECT count(*) AS n, %s AS total FROM %s t) found WHERE table_name = %s AND row_count = n AND %s = total)"
+                .formatted(table(), found, layout.quoted(), Session.literal(name), noted);
+    }
+
+    private static String sumOf(List<String> columns) {
+        return "coalesce(sum(" + Digest.hashOf(columns) + "), 0)";
     }
 }

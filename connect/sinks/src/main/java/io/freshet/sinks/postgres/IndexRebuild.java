@@ -5,20 +5,25 @@ import static java.util.stream.Collectors.joining;
 import java.sql.SQLException;
 import java.util.List;
 
-/** The statements that drop one of a table's other unique indexes, and that make it again as it was. */
+/** The statements that drop one of a table's other unique indexes, with the foreign keys that refer to it, and that make it again as it was. */
 record IndexRebuild(String drop, String create) {
-    /** It leaves out an index with anything that its definition doesn't tell, and one on which something else rests. */
+    /** It leaves out an index with anything that its definition doesn't tell, and one on which rests anything but foreign keys that take no action at an update. */
     private static final String OF_INDEXES = """
-            SELECT CASE WHEN c.oid IS NULL THEN format('DROP INDEX %s;', i.oid::regclass)
+            SELECT coalesce(referrers.drops, '') || CASE WHEN c.oid IS NULL THEN format('DROP INDEX %s;', i.oid::regclass)
                     ELSE format('ALTER TABLE %s DROP CONSTRAINT %I;', indrelid::regclass, conname) END,
                 CASE WHEN c.oid IS NULL THEN pg_get_indexdef(i.oid)
                     ELSE format('ALTER TABLE %1$s ADD CONSTRAINT %2$I %3$s; COMMENT ON CONSTRAINT %2$I ON %1$s IS %4$L',
                         indrelid::regclass, conname, pg_get_constraintdef(c.oid), obj_description(c.oid, 'pg_constraint')) END
-                    || format('; COMMENT ON INDEX %s IS %L;', i.oid::regclass, obj_description(i.oid, 'pg_class'))
-            FROM pg_index JOIN pg_class i ON i.oid = indexrelid LEFT JOIN pg_constraint c ON conindid = i.oid
+                    || format('; COMMENT ON INDEX %s IS %L;', i.oid::regclass, obj_description(i.oid, 'pg_class')) || coalesce(referrers.adds, '')
+            FROM pg_index JOIN pg_class i ON i.oid = indexrelid LEFT JOIN pg_constraint c ON conindid = i.oid AND contype <> 'f',
+              LATERAL (SELECT array_agg(f.oid) AS oids, string_agg(format('ALTER TABLE %s DROP CONSTRAINT %I;', conrelid::regclass, conname), '') AS drops,
+                  string_agg(format('ALTER TABLE %1$s ADD CONSTRAINT %2$I %3$s; COMMENT ON CONSTRAINT %2$I ON %1$s IS %4$L;',
+                    conrelid::regclass, conname, pg_get_constraintdef(f.oid), obj_description(f.oid, 'pg_constraint')), '') AS adds
+                FROM pg_constraint f WHERE conindid = i.oid AND contype = 'f' AND confupdtype = 'a' AND conparentid = 0 AND convalidated
+                  AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgconstraint = f.oid AND tgenabled <> 'O')) referrers
             WHERE indrelid = to_regclass(?) AND relname = ANY (?) AND relkind = 'i' AND NOT relispartition AND indimmediate AND indisvalid
                 AND NOT indisclustered AND NOT indisreplident AND reltablespace = 0 AND (c.oid IS NULL OR reloptions IS NULL)
-                AND NOT EXISTS (SELECT FROM pg_depend WHERE deptype = 'n'
+                AND NOT EXISTS (SELECT FROM pg_depend WHERE deptype = 'n' AND (classid = 'pg_constraint'::regclass AND objid = ANY (referrers.oids)) IS NOT TRUE
                     AND (refclassid, refobjid) IN (('pg_class'::regclass, i.oid), ('pg_constraint'::regclass, c.oid)))""";
 
     /** Runs an update without those indexes, and says whether that worked. Readers of the table wait until the transaction ends. */

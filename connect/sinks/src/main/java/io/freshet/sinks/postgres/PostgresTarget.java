@@ -159,7 +159,7 @@ public final class PostgresTarget implements Target {
         TargetTable table = survey.table();
         if (survey.isUnsettled()) {
             var _ = session.patiently(() -> {
-                survey.evidence().presumeKeys(table);
+                survey.evidence().noteProvenKeys(table);
                 return true;
             });
         }

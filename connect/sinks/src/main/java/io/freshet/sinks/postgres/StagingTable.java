@@ -119,8 +119,8 @@ final class StagingTable {
         String insert = "INSERT INTO " + table.quoted() + " (" + table.columnNames() + ") SELECT * FROM " + name + " s";
         if (survey.hasRows()) {
             String surplus = table.quoted() + " t WHERE NOT " + isStaged;
-            connection.execute(
-                    "DELETE FROM " + surplus + " AND " + survey.evidence().isWritten(table.view()));
+            connection.execute("DELETE FROM " + surplus + " AND "
+                    + survey.evidence().written(table.view()).condition());
             strays = refusalOf(surplus, table);
             if (strays.isPresent() && (survey.isUnsettled() || !table.isIndexed())) {
                 throw strays.get();

@@ -19,7 +19,7 @@ record TableEvidence(
         TableSession session, TableLayout layout, ProgressRow.Contents found, DigestRow.@Nullable Contents digest) {
     static final String FOREIGN_ROWS = "it has rows that no sink wrote: move or delete those, or empty it";
 
-    Survey survey(Holder holder, boolean hasRows, SinkColumns view) throws SQLException {
+    Survey survey(Holder holder, boolean hasRows, SinkColumns view) throws SQLException, TargetException {
         Holder last = found.holder();
         boolean isOwn = found.isOfThisTable() && last != null && holder.continues(last);
         // 0.4.0 releases no table, so only the epoch shows that it had stopped the sink.
@@ -48,30 +48,34 @@ record TableEvidence(
             boolean isEdited = agesTell && !isHeld && (isOwn ? !hasRow(isOld()) : hasRow("NOT " + isOld()));
             authorship = isEdited ? Authorship.OTHERS : Authorship.UNSETTLED;
         } else if (isOwn) {
-            authorship = isHeld || hasRow(isOld()) || hasSameKeys() ? Authorship.MIXED : unproven();
+            authorship = isHeld || hasRow(isOld()) || hasSameKeys() ? Authorship.MIXED : unproven(view);
         } else {
             // The keys must do if its columns have been altered for another view.
             boolean isUnwritten = (hasSameStorage()
                             && !hasRow("NOT " + isOld())
-                            && (isOnlyRekeyed() || !session.keys().lacksARow(writtenHash(view))))
+                            && (isOnlyRekeyed()
+                                    || !session.keys().lacksARow(written(view).hash())))
                     || (!hasSameColumns && hasSameKeys());
-            authorship = isUnwritten ? Authorship.SINKS : unproven();
+            authorship = isUnwritten ? Authorship.SINKS : unproven(view);
         }
         return new Survey(last, authorship, null);
     }
 
     /**
-     * Notes which rows of an unsettled table look like a sink's, before a claim renews the progress by whose age that is told. A sink's
-     * transaction begins with the progress, so no row of its own is of the first command.
+     * Notes those rows of an unsettled table that are surely a sink's, before a claim renews the progress: the rows of the transaction that
+     * wrote the progress, and of the load that built the key's index.
      */
-    void presumeKeys(TargetTable table) throws SQLException {
+    void noteProvenKeys(TargetTable table) throws SQLException {
         if (!isDigestCurrent()) {
-            // A partition that has been attached may be of any age.
-            boolean agesTell = hasSameStorage() || layout.partitionKey().isEmpty();
+            String isOfASinksTransaction = """
+                    t.xmin IN (SELECT xmin FROM %s WHERE table_name = %s UNION ALL SELECT xmin FROM pg_index
+                      WHERE indrelid = to_regclass(%s) AND indnullsnotdistinct AND indexrelid NOT IN (SELECT conindid FROM pg_constraint))""".formatted(
+                    session.progress().table(), Session.literal(layout.name()), Session.literal(layout.quoted()));
+            // A change of a column's type renews the index together with every row.
             session.keys()
                     .replace(
                             table.keyHash(),
-                            layout.quoted() + " t WHERE " + (agesTell ? isOld() + " AND NOT t.cmin = '0'" : "false"));
+                            layout.quoted() + " t WHERE " + (hasSameStorage() ? isOfASinksTransaction : "false"));
             session.digests().replace(table, Digest.UNKNOWN, found.moment());
         }
     }
@@ -81,42 +85,39 @@ record TableEvidence(
         if (!isDigestCurrent()) {
             throw ProgressRow.moved();
         }
-        if (!(hasSameStorage() && hasRow(isOld() + " AND " + session.keys().has(writtenHash(table.view()))))
+        // A sink's first command writes the progress.
+        if (!(hasSameStorage() && hasRow(isOld() + " AND NOT t.cmin = '0'"))
                 && !session.staging().sharesARowWith(table)) {
             throw TargetException.refusal(FOREIGN_ROWS);
         }
     }
 
-    /** The condition that a sink wrote the key of a row {@code t}. If the written keys have been lost, the digest may vouch for all. */
-    String isWritten(SinkColumns view) throws SQLException {
-        String hash = writtenHash(view);
-        if (session.keys().lacksARow(hash) && (hasSameKeys() || isOnlyRekeyed())) {
-            session.keys().replace(hash, layout.quoted() + " t");
-        }
-        return session.keys().has(hash);
+    WrittenRows written(SinkColumns view) throws TargetException {
+        return new WrittenRows(
+                session,
+                layout,
+                digest != null ? digest.subject() : DigestRow.Subject.of(TargetTable.of(layout, view)),
+                TargetTable.keyNames(view));
     }
 
     boolean hasSameStorage() {
         return found.storage() == layout.storage();
     }
 
-    /** The last sink's key may have been another. If its columns are gone, they may have been renamed to this one's. */
-    private String writtenHash(SinkColumns view) {
-        return Digest.hashOf(
-                digest != null && digest.subject().hasKeyIn(layout)
-                        ? digest.subject().key()
-                        : TargetTable.keyNames(view));
+    private Authorship unproven(SinkColumns view) throws SQLException, TargetException {
+        return isOnlyRekeyed()
+                        || (isRekeyed() && !hasRow("NOT (" + written(view).condition() + ")"))
+                ? Authorship.UNSETTLED
+                : Authorship.OTHERS;
     }
 
-    private Authorship unproven() throws SQLException {
-        return isOnlyRekeyed() ? Authorship.UNSETTLED : Authorship.OTHERS;
+    private boolean isRekeyed() {
+        return digest != null && !digest.subject().keyFits(layout);
     }
 
-    /** No hash outlasts a change of the key's columns or their types. Then the number of rows must do. */
+    /** The number of rows is enough to take the table, though not to delete any. */
     private boolean isOnlyRekeyed() throws SQLException {
-        return digest != null
-                && !digest.subject().keyFits(layout)
-                && session.digests().matchesCount(layout);
+        return isRekeyed() && session.digests().matchesCount(layout);
     }
 
     private boolean isDigestCurrent() {

@@ -10,6 +10,7 @@ import io.freshet.plan.ColumnDef;
 import io.freshet.postgres.server.Session;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,7 @@ record TableSurvey(
             TableSession session, TableLayout layout, DigestRow.@Nullable Contents digest, SinkColumns view)
             throws SQLException, TargetException {
         List<String> statements = new ArrayList<>();
+        List<String> retyped = new ArrayList<>();
         TargetTable.formerKeysIn(layout, view)
                 .forEach(index -> statements.add("DROP INDEX " + TargetTable.quoted(layout.schema(), index.name())));
         if (layout.isFullyIdentified() && layout.indexes().stream().anyMatch(index -> !index.isConstraint())) {
@@ -70,15 +72,36 @@ record TableSurvey(
                 layout.attribute(column.name())
                         .filter(attribute -> hasOutgrown(column, attribute, digest))
                         .flatMap(attribute -> ColumnTypes.widened(attribute, column.type()))
-                        .ifPresent(type -> statements.add("ALTER TABLE %1$s ALTER %2$s TYPE %3$s USING %2$s::%3$s"
-                                .formatted(layout.quoted(), Session.identifier(column.name()), type)));
+                        .ifPresent(type -> {
+                            retyped.add(column.name());
+                            statements.add("ALTER TABLE %1$s ALTER %2$s TYPE %3$s USING %2$s::%3$s"
+                                    .formatted(layout.quoted(), Session.identifier(column.name()), type));
+                        });
             }
         }
-        // What the server refuses, as when a view depends on the column, holds the sink up only once it matters.
-        for (String statement : statements) {
-            var _ = session.patiently(() -> session.connection().attempt(statement));
+        if (statements.isEmpty()) {
+            return layout;
         }
-        return statements.isEmpty() ? layout : session.layout().orElseThrow(ProgressRow::moved);
+        // A key's text, and so its hash, may change with its type.
+        String hash = digest != null
+                        && digest.subject().hasKeyIn(layout)
+                        && !Collections.disjoint(retyped, digest.subject().key())
+                ? Digest.hashOf(digest.subject().key())
+                : null;
+        return session.patiently(() -> {
+            if (hash != null) {
+                session.connection().execute("LOCK TABLE " + layout.quoted() + " IN SHARE ROW EXCLUSIVE MODE");
+            }
+            boolean isAllWritten = hash != null && !session.keys().lacksARow(hash);
+            // What the server refuses, as when a view depends on the column, holds the sink up only once it matters.
+            for (String statement : statements) {
+                var _ = session.connection().attempt(statement);
+            }
+            if (hash != null && isAllWritten) {
+                session.keys().replace(hash, layout.quoted() + " t");
+            }
+            return session.layout().orElseThrow(ProgressRow::moved);
+        });
     }
 
     /** Whether the view's type has changed since the last load, and the table's has not. */

@@ -163,6 +163,10 @@ final class TargetConnection {
         return !query("SELECT FROM " + rows + " LIMIT 1", _ -> true).isEmpty();
     }
 
+    boolean holds(String condition) throws SQLException {
+        return query("SELECT " + condition, row -> row.getBoolean(1)).getFirst();
+    }
+
     void execute(String sql) throws SQLException {
         begin();
         try (Statement statement = connection.createStatement()) {
@@ -237,8 +241,9 @@ final class TargetConnection {
     void commit(Permit permit) throws SQLException, TargetException {
         execute("SET CONSTRAINTS ALL IMMEDIATE; SET LOCAL idle_in_transaction_session_timeout = "
                 + Permit.GRACE.toMillis());
-        permit.require();
+        permit.beginCommit();
         commit();
+        permit.onCommitted();
     }
 
     void rollback() throws SQLException {

@@ -3,7 +3,6 @@ package io.freshet.gateway.cluster;
 import io.freshet.connect.api.SourceAdmin;
 import io.freshet.connect.capture.log.CaptureClient;
 import io.freshet.connect.sinks.SinkAdmin;
-import io.freshet.connect.sinks.Targets;
 import io.freshet.controller.client.CatalogWriter;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.controller.protocol.Watch;
@@ -91,8 +90,8 @@ public final class Cluster {
             Throttle throttle,
             TransactionIds transactionIds,
             Function<ClusterConfig, SourceAdmin> admins,
-            Targets targets) {
-        this.sinkAdmin = new SinkAdmin(env, targets);
+            SinkAdmin sinkAdmin) {
+        this.sinkAdmin = sinkAdmin;
         this.admins = admins;
         this.transactionIds = transactionIds;
         this.env = env;

@@ -367,6 +367,10 @@ public final class Definitions {
         prepared.withdraw();
     }
 
+    List<CatalogChange> changes() {
+        return List.copyOf(changes);
+    }
+
     List<String> unreached() {
         return unreached;
     }

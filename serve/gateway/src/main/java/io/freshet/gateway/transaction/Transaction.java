@@ -431,6 +431,10 @@ public final class Transaction implements ReadScope {
         };
     }
 
+    List<CatalogChange> catalogChanges() {
+        return definitions == null ? List.of() : definitions.changes();
+    }
+
     boolean mayChangeAnything() {
         return sources.target() != null || definitions != null;
     }

@@ -188,7 +188,7 @@ public final class Transactions {
 
     private CompletableFuture<Done> commitChanges(Job job, Transaction committing) {
         return committing.awaitCatalog(job).thenCompose(catalog -> {
-            EndedSinks ended = new EndedSinks(cluster, catalog, this::warn);
+            EndedSinks ended = new EndedSinks(cluster, catalog, committing.catalogChanges(), this::warn);
             return guard.pass(job, () -> committing.commit(job)).thenCompose(_ -> ended.release());
         });
     }

@@ -1,5 +1,7 @@
 package io.freshet.e2e.simulation;
 
+import io.freshet.connect.sinks.Endings;
+import io.freshet.connect.sinks.SinkAdmin;
 import io.freshet.gateway.activity.SessionDirectory;
 import io.freshet.gateway.auth.Users;
 import io.freshet.gateway.cluster.Cluster;
@@ -49,6 +51,7 @@ final class SqlGateways {
     private void serve(Clients gateway) {
         Env env = gateway.env;
         Throttle throttle = new Throttle(env, gateway.controller(), gateway.mirror);
+        RealTargets targets = new RealTargets(env);
         Cluster cluster = new Cluster(
                 env,
                 gateway.controller(),
@@ -57,7 +60,7 @@ final class SqlGateways {
                 throttle,
                 new TransactionIds(env, gateway.controller()),
                 PostgresSources::new,
-                new RealTargets(env));
+                new SinkAdmin(env, targets, new Endings(env, targets)));
         servers.put(
                 env.self().name(),
                 new SqlServer(cluster, new Feeds(cluster), USERS, new SessionDirectory(env), Optional.empty()));

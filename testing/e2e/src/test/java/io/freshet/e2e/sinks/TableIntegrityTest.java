@@ -267,6 +267,62 @@ class TableIntegrityTest {
         awaitEqual(name);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"DROP id", "ALTER id TYPE bigint", "ALTER id TYPE numeric(9, 2)"})
+    void keepsARowThatTookAnothersPlaceWhileTheKeysColumnsChanged(String change) throws Exception {
+        String name = "replaced_" + change.length();
+        trial.createView(name, 3);
+        trial.sql(
+                "CREATE MATERIALIZED VIEW wide_%1$s AS TABLE orders.%1$s".formatted(name),
+                sink(name).replace("FROM ", "FROM wide_").replace("(k)", "(id, k)"));
+        awaitEqual(name);
+        trial.sql("DROP SINK " + name);
+        target(
+                "DELETE FROM %1$s WHERE k = 3; INSERT INTO %1$s VALUES (-1, -1, 'precious')".formatted(name),
+                // As if the sink had committed once more before it noticed.
+                "UPDATE freshet_digests SET moment = moment WHERE table_name = '" + name + "'",
+                "ALTER TABLE " + name + " " + change);
+        trial.sql(sink(name));
+        awaitHeldByPrecious(name);
+        target("DELETE FROM " + name + " WHERE k = -1");
+        awaitEqual(name);
+    }
+
+    @Test
+    void aNewViewKeepsAnOldRowOfAnothersInATableThatHasNoDigest() throws Exception {
+        createSink("forgotten", 3);
+        trial.sql(
+                "DROP SINK forgotten", "DROP MATERIALIZED VIEW forgotten", "DELETE FROM orders.forgotten WHERE k = 3");
+        target("DELETE FROM forgotten WHERE k = 1; INSERT INTO forgotten VALUES (-1, 'precious')");
+        forgetNotes("forgotten");
+        trial.sql("CREATE MATERIALIZED VIEW forgotten AS SELECT k, v FROM orders.forgotten", sink("forgotten"));
+        awaitHeldByPrecious("forgotten");
+        target("DELETE FROM forgotten WHERE k = -1");
+        awaitEqual("forgotten");
+    }
+
+    @Test
+    void aStopDoesNotSucceedWhileACommitIsUnanswered() throws Exception {
+        target("""
+                CREATE ROLE mirrored SUPERUSER LOGIN PASSWORD 'p'; ALTER ROLE mirrored SET synchronous_commit = on;
+                ALTER ROLE CURRENT_USER SET synchronous_commit = local""");
+        trial.createView("mirrored", 1);
+        trial.sql(sink("mirrored").replaceFirst("//.*@", "//mirrored:p@"));
+        awaitEqual("mirrored");
+        target("ALTER SYSTEM SET synchronous_standby_names = 'absent'", "SELECT pg_reload_conf()");
+        try (SinkTrial.Churn _ = trial.churn("mirrored")) {
+            server.await("EXISTS (SELECT FROM pg_stat_activity WHERE usename = 'mirrored' AND wait_event = 'SyncRep')");
+            target("ALTER ROLE mirrored NOLOGIN");
+            trial.assertRefused("40003", "may yet reach its target", "ALTER SINK mirrored STOP");
+        } finally {
+            target(
+                    "ALTER SYSTEM RESET synchronous_standby_names",
+                    "SELECT pg_reload_conf()",
+                    "ALTER ROLE mirrored LOGIN");
+        }
+        trial.sql("ALTER SINK mirrored STOP");
+    }
+
     @Test
     void aRoleThatMayNotDeleteTheWrittenKeysHasItsOwn() throws Exception {
         createSink("handed", 2);
@@ -433,10 +489,21 @@ class TableIntegrityTest {
         assertThat(target(indexes)).isEqualTo(before);
         assertThat(target("TABLE watching")).containsExactly("1");
 
-        target("CREATE TABLE referring (v text REFERENCES watched (v))");
+        String keys =
+                "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE confrelid = 'watched'::regclass ORDER BY 1";
+        List<String> referrers = target(
+                "CREATE TABLE referring (v text REFERENCES watched (v) ON DELETE CASCADE); INSERT INTO referring VALUES ('v1')",
+                keys);
         trial.sql("UPDATE orders.watched SET v = 'v' || id");
+        awaitEqual("watched");
+        assertThat(target(keys)).isEqualTo(referrers);
+        assertThat(target("TABLE referring")).containsExactly("v1");
+
+        target(
+                "CREATE TABLE forbidding (v text REFERENCES watched (v) ON UPDATE RESTRICT); INSERT INTO forbidding VALUES ('v1')");
+        trial.sql("UPDATE orders.watched SET v = 'v' || (3 - id) WHERE id <= 2");
         trial.awaitReason("watched", "DEFERRABLE");
-        eventually(() -> target("DROP TABLE referring"));
+        eventually(() -> target("DROP TABLE forbidding"));
         awaitEqual("watched");
     }
 

@@ -1,0 +1,133 @@
+package io.freshet.connect.sinks;
+
+import io.freshet.connect.sinks.LastCommits.Account;
+import io.freshet.connect.sinks.LastCommits.Question;
+import io.freshet.connect.sinks.LastCommits.Verdict;
+import io.freshet.core.ClusterVersion;
+import io.freshet.plan.SinkDef;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.config.Role;
+import io.freshet.runtime.net.CallClient;
+import io.freshet.runtime.net.Outcome;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Makes sure that a sink which was stopped or dropped writes no more: by fencing its target, or else by asking every gateway. */
+public final class Endings {
+    /** Holders of earlier versions have no lease, and give no account. */
+    private static final int FIRST_ACCOUNTING_VERSION = 6;
+
+    private static final Duration PATIENCE = Duration.ofSeconds(20);
+    private static final Duration PAUSE = Duration.ofSeconds(1);
+
+    /** What is known of a sink's last commit. */
+    public enum Ending {
+        /** The target takes no more. */
+        RELEASED,
+        /** The target could not be told, but none is on its way. */
+        QUIET,
+        IN_DOUBT
+    }
+
+    private final Env loop;
+    private final Targets targets;
+    private final LastCommits commits;
+    private final Map<String, CallClient<Question, Account>> gateways = new HashMap<>();
+    private final Map<Long, SinkDef> unended = new ConcurrentHashMap<>();
+
+    public Endings(Env loop, Targets targets) {
+        this.loop = loop;
+        this.targets = targets;
+        this.commits = new LastCommits(loop);
+    }
+
+    /** The sink as it last ran, unless that is known to write no more. Any thread may call it. */
+    public Optional<SinkDef> lastRunOf(SinkDef sink) {
+        return sink.isStopped() ? Optional.ofNullable(unended.get(sink.id())) : Optional.of(sink);
+    }
+
+    /** For a run that has ended in the catalog. Any thread may call it, and it answers on the sinks' loop. */
+    public void await(SinkDef run, Consumer<Ending> then) {
+        loop.execute(() -> attempt(run, loop.nanoTime(), then));
+    }
+
+    LastCommits commits() {
+        return commits;
+    }
+
+    void onRunning(SinkDef sink) {
+        unended.put(sink.id(), sink);
+    }
+
+    /** Releases the target of a run that has ended, and gives the failure if it can't. It blocks. */
+    Optional<TargetException> release(SinkDef run) {
+        try {
+            targets.release(run.destination(), Holder.of(loop.config(), run, Holder.RELEASED), CatalogLease.TERM);
+            unended.remove(run.id(), run);
+            return Optional.empty();
+        } catch (TargetException e) {
+            return Optional.of(e);
+        } catch (RuntimeException e) {
+            return Optional.of(TargetException.refusal(e.toString()));
+        }
+    }
+
+    private void attempt(SinkDef run, long endedAt, Consumer<Ending> then) {
+        loop.<Optional<TargetException>>offload(() -> release(run), failure -> {
+            if (failure.isEmpty()) {
+                then.accept(Ending.RELEASED);
+                return;
+            }
+            Duration left = CatalogLease.TERM.plus(Permit.GRACE).minusNanos(loop.nanoTime() - endedAt);
+            loop.schedule(
+                    left.isNegative() ? Duration.ZERO : left,
+                    () -> askIfQuiet(run, failure.get(), isQuiet -> {
+                        if (isQuiet) {
+                            unended.remove(run.id(), run);
+                            then.accept(Ending.QUIET);
+                        } else if (loop.nanoTime() - endedAt > PATIENCE.toNanos()) {
+                            then.accept(Ending.IN_DOUBT);
+                        } else {
+                            loop.schedule(PAUSE, () -> attempt(run, endedAt, then));
+                        }
+                    }));
+        });
+    }
+
+    private void askIfQuiet(SinkDef run, TargetException failure, Consumer<Boolean> then) {
+        if (ClusterVersion.spoken() < FIRST_ACCOUNTING_VERSION) {
+            then.accept(false);
+            return;
+        }
+        // PostgreSQL refuses a commit that comes after its grace, unless the server itself is paused.
+        boolean hasDeadline =
+                run.destination() instanceof SinkDef.Table && failure.kind() != TargetException.Kind.SILENT;
+        long runNanos = TimeUnit.MICROSECONDS.toNanos(loop.wallMicros() - run.epoch());
+        List<String> names = loop.config().names(Role.GATEWAY);
+        List<Optional<Account>> accounts = new ArrayList<>();
+        for (String name : names) {
+            gateways.computeIfAbsent(name, _ -> new CallClient<>(loop, name, LastCommits.PROTOCOL))
+                    .call(new Question(run.id()), Permit.GRACE, outcome -> {
+                        accounts.add(
+                                outcome instanceof Outcome.Done<Account>(Account account)
+                                        ? Optional.of(account)
+                                        : Optional.empty());
+                        if (accounts.size() == names.size()) {
+                            then.accept(
+                                    switch (Verdict.of(accounts, runNanos)) {
+                                        case ALL_ANSWERED -> true;
+                                        case UNANSWERED -> false;
+                                        case FORGOTTEN -> hasDeadline;
+                                    });
+                        }
+                    });
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package io.freshet.sinks.postgres;
+
+import static java.util.stream.Collectors.joining;
+
+import io.freshet.postgres.server.Session;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Tells under which of a table's keys a sink wrote, also after the key's columns have changed. It may read the table through.
+ *
+ * @param then what the last load wrote
+ * @param key the present sink's
+ */
+record WrittenRows(TableSession session, TableLayout layout, DigestRow.Subject then, List<String> key) {
+    /** The condition that a sink wrote the key of a row {@code t}. If the written keys don't tell, the digest may vouch for all. */
+    String condition() throws SQLException {
+        WrittenKeys written = session.keys();
+        String hash = hash();
+        if (!written.lacksARow(hash)) {
+            return written.has(hash);
+        }
+        boolean hasKey = then.hasKeyIn(layout);
+        String isUnchanged = hasKey
+                ? session.digests().hasSameKeys(layout, then)
+                : session.digests().hasSameValuesLeft(layout, then);
+        if (session.connection().holds(isUnchanged)) {
+            // Asked again by the statement that deletes, since a row may be added meanwhile.
+            return isUnchanged + (hasKey ? "" : hasNoNewKey());
+        }
+        return hasKey && !then.keyFits(layout)
+                ? "(" + written.has(hash) + " OR " + isWrittenInFormerTypes() + ")"
+                : written.has(hash);
+    }
+
+    /** That by which the written keys know a row {@code t}. If their columns are gone, they may have been renamed to this key's. */
+    String hash() {
+        if (then.hasKeyIn(layout)) {
+            return Digest.hashOf(then.key());
+        }
+        boolean mayBeRenamed = key.stream()
+                .allMatch(
+                        column -> then.key().contains(column) || !then.columns().contains(column));
+        return mayBeRenamed ? Digest.hashOf(key) : "NULL";
+    }
+
+    /** Whoever has filled a new column of the key has made that key. */
+    private String hasNoNewKey() {
+        return key.stream()
+                .filter(column -> !then.columns().contains(column))
+                .map(column -> " AND t." + Session.identifier(column) + " IS NULL")
+                .collect(joining());
+    }
+
+    private String isWrittenInFormerTypes() throws SQLException {
+        List<String> formerValues = new ArrayList<>();
+        StringBuilder losesNothing = new StringBuilder("true");
+        for (String column : then.key()) {
+            String value = "t." + Session.identifier(column);
+            formerValues.add(value + "::" + then.types().get(then.columns().indexOf(column)));
+            losesNothing.append(" AND ROW(%s::%s)::text = ROW(%s)::text"
+                    .formatted(
+                            formerValues.getLast(),
+                            layout.attribute(column).orElseThrow().declared(),
+                            value));
+        }
+        String hash = Digest.hashOf(formerValues.stream());
+        boolean casts = session.connection()
+                .attempt("SELECT count(%s), bool_and(%s) FROM %s t".formatted(hash, losesNothing, layout.quoted()));
+        return casts ? losesNothing + " AND " + session.keys().has(hash) : "false";
+    }
+}
