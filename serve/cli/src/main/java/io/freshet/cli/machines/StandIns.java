@@ -7,6 +7,7 @@ import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.roll.Heard;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,10 +17,14 @@ import java.util.Optional;
 
 /** Tells whether the nodes that stay can do without others. It never waits, so that all which an answer rests on is recent. */
 final class StandIns {
-    private final Admin admin;
+    /** A replica that takes longer than this to get where another was would put views behind. */
+    private static final Duration MOST_LAG = Duration.ofSeconds(1);
 
-    /** How far each replica had got when it was first to leave. Its stand-ins would never reach a goal that moves. */
-    private final Map<String, Long> goals = new HashMap<>();
+    private final Admin admin;
+    private final Map<String, Goal> goals = new HashMap<>();
+
+    /** How far a leaving replica had got. It is kept for a while, since stand-ins might never reach a goal that moves. */
+    private record Goal(long position, long atNanos) {}
 
     StandIns(Admin admin) {
         this.admin = admin;
@@ -68,15 +73,16 @@ final class StandIns {
 
     /** A replica that doesn't say may have all that its source has. */
     private Optional<Long> goalOf(NodeSpec replica) {
+        goals.values().removeIf(goal -> System.nanoTime() - goal.atNanos > MOST_LAG.toNanos());
         if (!goals.containsKey(replica.name())) {
             furthest(List.of(replica.name()))
                     .or(() -> furthest(admin.config().active(Role.SOURCE).stream()
                             .filter(voter -> Objects.equals(voter.source(), replica.source()))
                             .map(NodeSpec::name)
                             .toList()))
-                    .ifPresent(position -> goals.put(replica.name(), position));
+                    .ifPresent(position -> goals.put(replica.name(), new Goal(position, System.nanoTime())));
         }
-        return Optional.ofNullable(goals.get(replica.name()));
+        return Optional.ofNullable(goals.get(replica.name())).map(Goal::position);
     }
 
     private Optional<Long> furthest(List<String> nodes) {
