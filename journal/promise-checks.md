@@ -22,23 +22,20 @@ For an open bug, it may be a commit at which the script was listed as open and n
 
 These verdicts replace those in the tables below, which end at P126. A later promise that isn't named here is not checked, and one that an [open bug](../bugs/open.txt) names is broken.
 
-A model that had not written the code recorded two runs at `4070820b`, with 61,000 commits and 32 faults. The second had migrations, serial keys, writes from views and proxies, whose checks were not tried on planted faults.
-Its cores were saturated, so it judged no time limit. Neither run had a restore, a sink or a PostgreSQL source.
+A model that had not written the code recorded four runs at `36533a54`, with 54,500 commits and 73 faults, most of them pauses. They had a restore, key ranges, migrations, serial keys, upserts from views and proxies.
+It also probed other promises directly, often for one clause only. Its cores were saturated, so it judged no time limit. It tried no clocks, rolling restart or revocation under faults.
 
 | verdict | promises | evidence |
 | --- | --- | --- |
-| held | P1, P3, P4, P6, P9, P10, P12, P13, P22, P23, P25, P26, P27, P29, P30, P31, P32, P36, P45, P50, P51, P72, P81, P96, P97, P114, P115, P147, P163, P167, P190 | The two records. |
-| **broken** | P28 | Two writes behind a proxy landed late, after a cut and an election. |
-| **broken** | P24, P113 | One read-only block had a migration's view without its row. |
-| **broken** | P19, P89 | An upsert from a view conflicted with unrelated rows, and needed the controller. |
-| **broken** | P48 | A read of a replaced plain view waited while a source was away. |
-| **broken** | P104 | A subscriber of a swapped name got `42P01`. |
-| not checked | P11, P47 | The second record has 566 flags. Those that were sampled lie within the two late writes, and the rest were not looked at. |
-| not checked | P5 | One position had no row in `freshet.changes`. It was probably that of a new table whose DDL failed. |
+| held | P3, P4, P5, P6, P9, P10, P11, P12, P19, P22, P23, P24, P25, P26, P27, P28, P29, P31, P36, P47, P48, P51, P81, P97, P113, P114, P115, P140, P147, P163, P167, P190 | The records. |
+| held | P8, P17, P18, P21, P33, P34, P52, P53, P55, P56, P57, P60, P61, P69, P70, P74, P75, P76, P78, P82, P85, P90, P91, P99, P103, P105, P107, P108, P109, P110, P111, P112, P117, P118, P120, P138, P142, P143, P144, P145, P146, P148, P149, P150, P152, P153, P154, P155, P156, P157, P158, P159, P160, P161, P164, P168, P169, P170, P171, P173, P174, P175, P176, P177, P178, P179, P180, P181, P184, P191, P192, P193, P194, P195, P196, P198, P204, P205, P206, P207, P209, P217, P218, P220, P221, P223, P224, P234, P235, P236, P237, P238, P239, P254, P255, P256, P257 | Short probes and loads. |
+| **broken** | P13, P104 | A name's frontier went back while a source was away. |
+| **broken** | P35, P166 | A subscription whose filter gave `42P01` fell silent. |
+| **broken** | P72 | A replacement after an identical swap got `42P17`. |
+| **broken** | P71 | A function in a `ROLLUP` gave other subtotals than PostgreSQL. |
+| **broken** | P1, P2, P7, P20, P30, P32, P39, P41, P43, P45, P50, P63, P66, P73, P80, P87, P89, P93, P96, P124, P141, P162, P189, P197, P212, P252, P260 | Bugs that were open then, and were not run again. |
 
-Those bugs have pages in [bugs/](bugs). No such record has been made since their fixes.
-
-The checker's `spills/*` and `disks/*` passed at `d5f108cb`, with ten faults and no times judged. So did 35 older scripts of lost data, at `2b8b3134`.
+Those bugs have pages in [bugs/](bugs). No such record has been made since their fixes. An earlier one, at `4070820b`, had broken P19, P24, P28, P48, P89, P104 and P113.
 
 ## Durability and exactly once
 
