@@ -74,7 +74,8 @@ function apply(event) {
 login.addEventListener("submit", async (event) => {
   event.preventDefault();
   event.submitter.disabled = true;
-  for (let turn = 0; ; turn++) {
+  // Any other gateway comes next, so that a lost one's subscribers spread over the rest.
+  for (let turn = 0; ; turn += 1 + Math.floor(Math.random() * (gateways().length - 1))) {
     try {
       await follow(gateways()[turn % gateways().length]);
     } catch (error) {

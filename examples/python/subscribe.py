@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import random
 import signal
 import socket
 import sys
@@ -60,7 +61,10 @@ def follow_until_silent(copy: Copy, url: str) -> None:
 
 def main() -> None:
     copy = Copy()
-    for url in itertools.cycle(sys.argv[1:]):
+    first, *others = sys.argv[1:]
+    # Each subscriber has its own order, so that a lost gateway's spread over the rest.
+    random.shuffle(others)
+    for url in itertools.cycle([first, *others]):
         try:
             follow_until_silent(copy, url)
         except psycopg.Error as error:

@@ -14,7 +14,7 @@ import io.freshet.core.Frontier;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
-/** One dispatcher's subscription. When its connection ends, it resumes with AFTER on the next gateway. */
+/** One dispatcher's subscription. When its connection ends, it resumes with AFTER on another gateway. */
 final class Subscriber implements PgConnection.Listener {
     private static final byte TAB = '\t';
     private static final String TOO_OLD_TO_RESUME = "72000";
@@ -32,6 +32,7 @@ final class Subscriber implements PgConnection.Listener {
     /** Sums the lines for the oracle, if this subscriber is one of the sample. */
     private final @Nullable Sum sum;
 
+    private final Failover route;
     private int gateway;
     private @Nullable PgConnection connection;
     private Stage stage = Stage.LOGGING_IN;
@@ -53,6 +54,7 @@ final class Subscriber implements PgConnection.Listener {
         this.run = audience.run();
         this.desk = desk;
         this.gateway = gateway;
+        this.route = new Failover(gateway, audience.gateways().shared().size());
         this.isProbe = isProbe;
         this.sum = isSampled ? new Sum(new Bag(), new Bag()) : null;
     }
@@ -103,6 +105,7 @@ final class Subscriber implements PgConnection.Listener {
         if (connection == null) {
             return;
         }
+        route.loggedIn();
         if (error != null || stage == Stage.SUBSCRIBED) {
             ended(error);
             connection.close();
@@ -148,7 +151,7 @@ final class Subscriber implements PgConnection.Listener {
         if (sum != null) {
             sum.open().clear();
         }
-        gateway++;
+        gateway = route.next();
         audience.reconnecting();
         Loops.later(audience.loop(), Pool.RECONNECT_NANOS, this::connect);
     }
@@ -165,7 +168,7 @@ final class Subscriber implements PgConnection.Listener {
             audience.gateways()
                     .silence()
                     .ifPresent(silence -> open.closeAfterSilence(
-                            silence, () -> Clock.now() >= run.meters().window().start()));
+                            silence, () -> Clock.now() >= run.meters().window().start() && route.leavesAfterSilence()));
         }
     }
 
