@@ -3,7 +3,8 @@
 Promise: P104 (a name passes to another view at one moment, through every gateway), P13 (no frontier goes back).
 Steps: two shards. gateway-2 and one shard's stores reach only each other. A view on that shard is swapped for one on the other, and a
   row is added. A client reads the name through gateway-1, and then through gateway-2. The control cuts off gateway-2 alone.
-Expected: the new view, or an error. Got: the old view's rows, at a frontier before the one that the client has seen.
+Expected: once the swap has returned or been seen, the new view or an error.
+Got: the old view's rows, at a frontier before the one that the client has seen.
 Cause: such a gateway learns of a swap only from the old view's shard, and the swap takes effect before that shard has heard.
 0.4.0 has the bug too.
 """
@@ -11,7 +12,7 @@ Cause: such a gateway learns of a swap only from the old view's shard, and the s
 import os
 import time
 
-from harness import Cluster, attempt, verdict
+from harness import Cluster, attempt, until, verdict
 
 cluster = Cluster("--sources", "a", "--workers", "1", memory_mb=4500)
 cluster.freshet("apply", "--shards", "2")
@@ -30,10 +31,16 @@ stores = sorted(node["name"] for node in cluster.nodes(role="store"))
 second.execute("SET statement_timeout = '3s'")
 first.execute("SET statement_timeout = '10s'")
 cluster.freshet("fault", "isolate", "gateway-2", *([] if os.environ.get("BUG_CONTROL") else stores[:3]))
-first.execute("ALTER MATERIALIZED VIEW report RENAME TO aside; ALTER MATERIALIZED VIEW next RENAME TO report")
+swap = attempt(first, "ALTER MATERIALIZED VIEW report RENAME TO aside; ALTER MATERIALIZED VIEW next RENAME TO report")
 first.execute("INSERT INTO a.t VALUES (1)")
 time.sleep(2)
 earlier = read(first, "report")
-assert earlier[0][0][0] == "next", earlier
 later = read(second, "report")
-verdict(later[0][0][0] != "report", f"gateway-1 gave {earlier}, and then gateway-2 gave {later}")
+has_passed = not isinstance(swap, str) or earlier[0][0][0] == "next"
+if has_passed and later[0][0][0] == "report":
+    verdict(False, f"gateway-1 gave {earlier}, and then gateway-2 gave {later}")
+cluster.freshet("fault", "heal")
+healed = until(lambda: [read(each, "report")[0] for each in (first, second)] == [[("next", 2)]] * 2, 60)
+verdict(
+    healed, f"the swap gave {swap}, the gateways gave {earlier} and {later}, and the new view after the cut: {healed}"
+)

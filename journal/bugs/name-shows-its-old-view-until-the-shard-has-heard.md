@@ -1,16 +1,15 @@
-# A name shows its old view on a cut-off gateway until the shard has heard
+# A name showed its old view on a cut-off gateway until the shard had heard
 
-Script: `wrong/name-shows-its-old-view-until-the-shard-has-heard`. Found by `NameHistorySimulationTest`, at seed 4, and shown on real processes by a model testing the fixes. **Open.**
+Script: `wrong/name-shows-its-old-view-until-the-shard-has-heard`. Found by `NameHistorySimulationTest`, and shown on real processes by a model testing the fixes.
 
-**How it shows.** Just after a swap, one gateway shows the new view, and then one that is cut off from the controller shows the old one, at the same frontier or an earlier one. The frontier went back in 2 of 24 seeds, though it was first thought unable to.
+**How it showed.** After a swap, one gateway showed the new view. Then one that was cut off from the controller showed the old one, at the same frontier or an earlier one.
 
-**Likely cause.** Such a gateway learns of a swap from [the old view's shard](gateway-shows-a-lagging-view-after-its-name-has-passed.md). The controller tells gateways at once, and shards 10 ms and a commit later. If the shard is cut off too, and the view is behind, that lasts as long as the cut, and the name's frontier goes back.
+**Cause.** Such a gateway learns of a swap from the old view's shard. The controller told gateways at once, and shards 10 ms and a commit later, or not at all if they were cut off too.
 
-| Option | Why not |
-| --- | --- |
-| Answer the swap only once the shards have heard | Readers see the new view before the answer. |
-| Show the new view only once its own shard has heard | The old one may be on another. |
-| Close the old name at its shard first, as a replacement does | It would work, but makes every renaming a commit of two phases. It was not tried. |
+**A wrong turn.** The generated test was loosened twice to allow for this, with no trace. With its first strictness, 7 of 24 seeds failed.
+In all seven, the bad read began while gateway-1 had the swap's version, and gateway-2 and every store the one before.
 
-**Test.** `RenamingSimulationTest.openBugAGatewayShowsTheOldViewWhileItsShardHasMissedTheSwapToo`, which is expected to fail. It holds the shard back, since the seed's race moves with any change of timing.
-The generated test now allows an earlier definition at a frontier that is no later than any which a later one has shown, until the swap is acknowledged.
+**Fix.** [The new meaning waits](../passing-names.md) until all gateways or all shards have heard.
+
+**Test.** `NameHistorySimulationTest`, strict again, and `RenamingSimulationTest.aNameDoesNotPassWhileAGatewayAndAShardHaveBothMissedIt`. Both failed without the fix.
+The script took it for granted that the swap succeeds during the cut, which no fix without clocks allows. It now forbids the old view once the swap has returned or been seen, and wants the new one on both gateways after the cut. It shows the bug without the fix.

@@ -1,17 +1,19 @@
 # Some subscribers stayed on a cut-off gateway
 
-No script. Found by the checker's `three-failures`, on starved cores. **Open**, and not reproduced.
+Script: `promise/subscribers-stay-on-a-cut-off-gateway`. Found by the checker's `three-failures`, on starved cores.
 
 **How it showed.** Some of Lumen's subscribers stood still for all 28 s of a cut, while the checker's own left within 3.5 s.
 
-**A wrong guess.** The load's subscribers mind silence only in some scenarios, so they might not have been watching at all. But the checker always gives them its limit.
+**Cause.** A cut-off gateway is silent once, for 1.75 s, and clients leave after 1.5 s. It counted from its last notice or new moment, but a stalled view also repeats its frontier each second.
+In the script, silences were as short as 1.39 s. A gateway that lost the controller before the stores used its silence up while lines still flowed, and gave none.
 
-**Likely cause.** A cut-off gateway is silent once, for 1.75 s, and clients leave after 1.5 s. A client whose loop is over 0.25 s late reads the next notice first, and the notices each second then keep it.
+**Fix.** The silence counts from the last thing sent, and each line makes one due again. One notice may follow each line, so an outage of the controller alone costs none.
 
-| Option | Why not |
+**Wrong guesses.** That the load's subscribers didn't mind silence: they always do under the checker. And that it took a late client. One whose loop is over 0.25 s late can still miss the silence, and the first sighting can't tell the two causes apart.
+
+| Not chosen | Why |
 | --- | --- |
 | Fall silent again every few notices | It breaks the promise of a notice each second, for those who have no other gateway. |
-| A longer silence | It only moves the margin, and delays the first notice. |
-| End the stream with an error | Through an outage of the controller every gateway would do so. |
+| End the stream with an error | A gateway that is only starved would do so too. |
 
-A notice that says "cut off" by a code of its own would settle it, but needs a new rule for clients.
+**Test.** `CutOffGatewaySimulationTest`. Its case that loses the controller first failed without the fix. The short silence shows only in the script.

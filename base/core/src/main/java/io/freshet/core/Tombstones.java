@@ -25,6 +25,12 @@ public record Tombstones(List<Frontier> frontiers) {
         return new Tombstones(List.copyOf(merged));
     }
 
+    /** Without the definitions that read this source. */
+    public Tombstones without(String source) {
+        return new Tombstones(
+                frontiers.stream().filter(last -> !last.has(source)).toList());
+    }
+
     /** Whether one of those definitions may have published this frontier. */
     public boolean cover(Frontier frontier) {
         return frontiers.stream().anyMatch(last -> last.sources().equals(frontier.sources()) && last.covers(frontier));

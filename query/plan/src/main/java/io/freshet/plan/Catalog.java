@@ -333,11 +333,17 @@ public final class Catalog {
 
     /** Tables, views and indexes share their schema's names. HTTP could not tell view b of schema a from "a.b" in public, so those clash too. */
     void requireFree(QualifiedName name) {
-        if (relationNamed(name).isPresent()
-                || view(name.toString()).isPresent()
-                || plainViews.containsKey(name.toString())) {
+        if (relationNamed(name).isPresent()) {
             throw CatalogEdit.duplicate(name.name());
         }
+        view(name.toString())
+                .map(ViewDef::qualifiedName)
+                .or(() -> plainView(name.toString()).map(InlinedDef::name))
+                .ifPresent(other -> {
+                    throw new SqlException(
+                            SqlState.DUPLICATE_TABLE,
+                            name.quoted() + " could not be told from " + other.quoted() + " over HTTP or in metrics");
+                });
     }
 
     void requireFree(QualifiedName function, List<SqlType> signature) {
@@ -544,15 +550,19 @@ public final class Catalog {
     /** The sources of a materialized view, or of those that a plain view or function reads at any depth. */
     public SortedSet<String> storedSourcesOf(long object) {
         SortedSet<String> read = new TreeSet<>();
-        Set<Long> visited = new HashSet<>();
-        for (Deque<Long> left = new ArrayDeque<>(List.of(object)); !left.isEmpty(); ) {
-            long next = left.remove();
-            viewOfRelation(next).ifPresent(view -> read.addAll(view.sources()));
-            inlined(next)
-                    .ifPresent(
-                            inner -> inner.query().inputs().filter(visited::add).forEach(left::add));
-        }
+        partsOf(object).forEach(part -> viewOfRelation(part).ifPresent(view -> read.addAll(view.sources())));
         return read;
+    }
+
+    /** The object, and all that a query of it reaches through plain views and functions. */
+    Set<Long> partsOf(long object) {
+        Set<Long> parts = new TreeSet<>(List.of(object));
+        for (Deque<Long> left = new ArrayDeque<>(parts); !left.isEmpty(); ) {
+            inlined(left.remove())
+                    .ifPresent(
+                            inner -> inner.query().inputs().filter(parts::add).forEach(left::add));
+        }
+        return parts;
     }
 
     /** The definition of a view that counts at a moment, or the oldest that is still computed. */

@@ -141,6 +141,26 @@ public record CatalogDelta(long version, List<CatalogEntry.Key> removed, List<Pu
                         .toList());
     }
 
+    /** This delta, with each source that it drops at the position that it has turned out to have. */
+    public CatalogDelta droppingAt(Frontier heads) {
+        return new CatalogDelta(
+                version,
+                removed,
+                puts.stream()
+                        .map(put -> put
+                                                instanceof
+                                                Written(
+                                                        int place,
+                                                        Property.FormerSource(String name, long in, long last))
+                                        && in == version
+                                        && heads.has(name)
+                                ? new Written(
+                                        place,
+                                        new Property.FormerSource(name, in, Math.max(last, heads.position(name))))
+                                : put)
+                        .toList());
+    }
+
     /** The entries that it holds in full. */
     public Stream<CatalogEntry> written() {
         return puts.stream().flatMap(put -> put instanceof Written written ? Stream.of(written.entry) : Stream.empty());

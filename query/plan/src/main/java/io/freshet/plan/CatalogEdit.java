@@ -164,6 +164,7 @@ final class CatalogEdit {
         next.followedRevisions.remove(source.id());
         next.sources.remove(source.name());
         next.followed.remove(source.name());
+        formerNames.leaveSource(source.name());
         roleChanges.add(new RoleChange.SettleRevocations(source.name(), Long.MAX_VALUE));
     }
 

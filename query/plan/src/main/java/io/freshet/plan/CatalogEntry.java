@@ -72,6 +72,12 @@ public sealed interface CatalogEntry
         @Tag(24)
         @Since(6)
         DEPARTED,
+        @Tag(30)
+        @Since(6)
+        PASSING,
+        @Tag(31)
+        @Since(6)
+        FORMER_SOURCE,
         @Tag(40)
         FROZEN,
         @Tag(50)

@@ -32,6 +32,19 @@ final class FormerNames {
     void take(long view, QualifiedName name, boolean isStored) {
         if (wasLeft(name, false) || (!isStored && wasLeft(name, true))) {
             divide(view);
+        } else if (wasLeft(name, true) && ClusterVersion.spoken() >= 6) {
+            catalog.set(new Property.Passing(view, catalog.version()));
+        }
+    }
+
+    /** The source's positions say nothing of another that takes its name. */
+    void leaveSource(String name) {
+        if (ClusterVersion.spoken() >= 6) {
+            long last = Property.FormerSource.named(name, catalog)
+                    .map(Property.FormerSource::last)
+                    .orElse(-1L);
+            catalog.set(new Property.FormerSource(name, catalog.version(), last));
+            catalog.properties(Property.Naming.class).toList().forEach(naming -> catalog.set(naming.without(name)));
         }
     }
 
@@ -41,7 +54,7 @@ final class FormerNames {
         catalog.set(new Property.NamesVersion(catalog.version()));
     }
 
-    /** Ends a batch. Notes which of the names that it has passed on read no source that they did not read before. */
+    /** Ends a batch. Marks the names that it has passed on, and notes which of them read no source that they did not read before. */
     void settle(Catalog before) {
         if (ClusterVersion.spoken() < 6 || catalog.namesVersion() < catalog.version()) {
             return;
@@ -50,20 +63,36 @@ final class FormerNames {
                 .filter(each -> each.heads() == null)
                 .toList()) {
             CatalogObject object = catalog.object(naming.object()).orElseThrow();
+            catalog.set(new Property.Passing(object.id(), catalog.version()));
             (object.kind() == ObjectKind.FUNCTION
                             ? Optional.of(object.id())
                             : before.relationNamed(object.qualifiedName()))
                     .filter(earlier ->
                             before.storedSourcesOf(earlier).containsAll(catalog.storedSourcesOf(object.id())))
-                    .ifPresent(earlier -> catalog.set(
-                            new Property.Naming(object.id(), null, null, leastFrontierOf(earlier, before))));
+                    .flatMap(new FormerNames(before)::leastFrontierOf)
+                    .ifPresent(least -> catalog.set(new Property.Naming(object.id(), null, null, least)));
         }
     }
 
-    private static Frontier leastFrontierOf(long object, Catalog catalog) {
-        return catalog.property(CatalogEntry.Kind.NAMING, object, "") instanceof Property.Naming naming
-                ? naming.leastFrontier(catalog)
-                : Frontier.EMPTY;
+    /**
+     * How far the object's name may have come before it read the sources that it does, or any name that it is made of. Only the
+     * store knows that for a view that was dropped and made again.
+     */
+    private Optional<Frontier> leastFrontierOf(long object) {
+        Frontier least = Frontier.EMPTY;
+        for (long part : catalog.partsOf(object)) {
+            if (catalog.property(CatalogEntry.Kind.NAMING, part, "") instanceof Property.Naming naming) {
+                least = least.join(naming.leastFrontier(catalog));
+            }
+            ViewDef view = catalog.viewOfRelation(part).orElse(null);
+            if (view != null && view.name().equals(view.storedName()) && wasLeft(view.qualifiedName(), true)) {
+                return Optional.empty();
+            }
+            if (view != null && view.since() != null) {
+                least = view.since().tombstones().frontiers().stream().reduce(least, Frontier::join);
+            }
+        }
+        return Optional.of(least);
     }
 
     private boolean wasLeft(QualifiedName name, boolean isStored) {

@@ -3,8 +3,13 @@ package io.freshet.plan;
 import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.access.Need;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Something that a statement has read in the catalog. It goes before the statement's changes, which commit only if it still holds. */
@@ -19,6 +24,7 @@ public sealed interface Premise extends CatalogChange
                 Premise.Owns,
                 Premise.HasProperty,
                 Premise.HasNoDependents,
+                Premise.HasNoOtherUsers,
                 EarlierCatalog.Guard {
     boolean holdsIn(Catalog catalog);
 
@@ -37,6 +43,12 @@ public sealed interface Premise extends CatalogChange
     /** Where that came to stand for other rows than its name had before, if it has. */
     default Optional<Property.Naming> namingIn(Catalog catalog) {
         return found().map(object -> (Property.Naming) catalog.property(CatalogEntry.Kind.NAMING, object, ""));
+    }
+
+    /** See {@link Property.Passing}. */
+    default boolean isPassingIn(Catalog catalog) {
+        return found().map(object -> catalog.property(CatalogEntry.Kind.PASSING, object, ""))
+                .isPresent();
     }
 
     /** Fails with 40001 unless it holds. */
@@ -193,6 +205,36 @@ public sealed interface Premise extends CatalogChange
         @Override
         public String subject() {
             return "what depends on a view that is swapped";
+        }
+    }
+
+    /** No materialized view but these has this edition of a plain view or function in its plan, or has asked for a plan that does. */
+    @Tag(95)
+    @Since(6)
+    record HasNoOtherUsers(long edition, List<Long> relations, String subject) implements Premise {
+        /** For the edition that this one replaces. If one of its own inputs comes to use it, that is refused as a cycle. */
+        public static HasNoOtherUsers before(InlinedDef next, Catalog catalog) {
+            long edition = catalog.inlined(next.id()).orElseThrow().query().edition();
+            return new HasNoOtherUsers(
+                    edition,
+                    Stream.concat(
+                                    usersOf(edition, catalog).stream(),
+                                    next.query().inputs())
+                            .toList(),
+                    "what uses " + next.name());
+        }
+
+        @Override
+        public boolean holdsIn(Catalog catalog) {
+            return Set.copyOf(relations).containsAll(usersOf(edition, catalog));
+        }
+
+        private static List<Long> usersOf(long edition, Catalog catalog) {
+            Map<Long, ViewDef> coming = new TreeMap<>();
+            catalog.views().forEach(view -> coming.put(view.relation(), view));
+            catalog.replacements().requested().forEach(view -> coming.put(view.relation(), view));
+            coming.values().removeIf(view -> !view.words().editions().contains(edition));
+            return List.copyOf(coming.keySet());
         }
     }
 }

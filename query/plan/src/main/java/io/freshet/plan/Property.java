@@ -1,12 +1,12 @@
 package io.freshet.plan;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.access.Privilege;
 import io.freshet.plan.access.RoleChange;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Something that the catalog knows of an object of any kind. It ends with that object. */
@@ -103,20 +103,42 @@ public sealed interface Property extends CatalogEntry {
             @Since(6) @Nullable Frontier inherited) implements Property {
         /**
          * What the view must have reached to be shown, so that its name's frontier goes back on no source. Its own latest moment stands
-         * still while one of its sources is away, so that will do only if the name's earlier view stood still too. Before version 6 it is taken to have.
+         * still while one of its sources is away, so that will do only if the name's earlier view stood still too.
          */
         public Frontier leastFrontier(Catalog catalog) {
-            if (floor != null && (inherited != null || ClusterVersion.spoken() < 6)) {
-                return inherited == null ? floor : floor.join(inherited.restrict(floor.sources()));
+            // One that is past the heads is of an earlier source of that name.
+            if (floor != null && heads != null && inherited != null && heads.covers(inherited)) {
+                return floor.join(inherited.restrict(floor.sources()));
             }
             return heads == null
                     ? Frontier.EMPTY
                     : heads.restrict(floor == null ? catalog.storedSourcesOf(object) : floor.sources());
         }
 
+        Naming without(String source) {
+            return new Naming(
+                    object,
+                    heads == null ? null : heads.without(source),
+                    floor == null ? null : floor.without(source),
+                    inherited == null ? null : inherited.without(source));
+        }
+
         @Override
         public Key key() {
             return new Key(Kind.NAMING, object);
+        }
+    }
+
+    /**
+     * Its name meant something else before this version of the catalog, and some gateway may still show that. Readers of the name wait
+     * until the controller has ruled that out, and removed this.
+     */
+    @Tag(95)
+    @Since(6)
+    record Passing(long object, long version) implements Property {
+        @Override
+        public Key key() {
+            return new Key(Kind.PASSING, object);
         }
     }
 
@@ -131,6 +153,30 @@ public sealed interface Property extends CatalogEntry {
         @Override
         public Key key() {
             return new Key(Kind.NAMES_VERSION, 0);
+        }
+    }
+
+    /**
+     * A source of this name was dropped. Its successor may be on a server with a shorter log, and so come to the same positions.
+     *
+     * @param droppedIn a version of the catalog
+     * @param last the furthest position of any source that has had the name, or -1. The log fills it in.
+     */
+    @Tag(96)
+    @Since(6)
+    record FormerSource(String name, long droppedIn, long last) implements Property {
+        public static Optional<FormerSource> named(String name, Catalog catalog) {
+            return Optional.ofNullable((FormerSource) catalog.property(Kind.FORMER_SOURCE, 0, name));
+        }
+
+        @Override
+        public long object() {
+            return CatalogObject.DATABASE.id();
+        }
+
+        @Override
+        public Key key() {
+            return new Key(Kind.FORMER_SOURCE, 0, name);
         }
     }
 

@@ -126,7 +126,7 @@ public final class Trades {
         return !Dependents.withSinks(trade.object(), catalog).isEmpty();
     }
 
-    private static Set<Long> named(List<Premise> premises) {
+    static Set<Long> named(List<Premise> premises) {
         return premises.stream()
                 .filter(Premise.NameMeans.class::isInstance)
                 .flatMap(premise -> premise.found().stream())
@@ -137,7 +137,7 @@ public final class Trades {
         return premises.contains(new Premise.KnowsDependents());
     }
 
-    private static Stream<Long> redefined(CatalogChange change) {
+    static Stream<Long> redefined(CatalogChange change) {
         return switch (change) {
             case CatalogChange.ReplaceView replace -> Stream.of(replace.view().relation());
             case CatalogChange.DefineInlined define ->

@@ -82,11 +82,14 @@ public final class Twins {
 
     /** Whether nothing would be lost if one view took the place of another. */
     public boolean canStandFor(long old, long made) {
-        return (catalog.inlined(made).filter(view -> isAlike(old, view)).isPresent()
-                        || catalog.viewOfRelation(made)
-                                .filter(view -> isAlike(old, view))
-                                .isPresent())
-                && Dependents.withSinks(made, catalog).isEmpty();
+        return areAlike(old, made) && Dependents.withSinks(made, catalog).isEmpty();
+    }
+
+    boolean areAlike(long old, long made) {
+        return catalog.inlined(made).filter(view -> isAlike(old, view)).isPresent()
+                || catalog.viewOfRelation(made)
+                        .filter(view -> isAlike(old, view))
+                        .isPresent();
     }
 
     public boolean isAlike(long old, InlinedDef made) {

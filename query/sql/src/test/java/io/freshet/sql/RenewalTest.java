@@ -10,6 +10,7 @@ import io.freshet.expr.SqlType;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.Plan;
+import io.freshet.plan.Property;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.bind.OutdatedViews;
 import io.freshet.sql.bind.Replanner;
@@ -192,6 +193,7 @@ class RenewalTest {
             strings = {
                 "id = 1 OR NULL = (SELECT max(x) FROM s.old)",
                 "(SELECT max(x) FROM s.old) + 1 > NULL::int",
+                "id = 1 OR (SELECT max(x)::text FROM s.old) LIKE NULL",
                 "(id <> 2 * NULL::int - (SELECT max(x) FROM s.old)) IS NULL"
             })
     void aComparisonWithNullMayNameWhatHasBeenDroppedThoughThePlanChanges(String condition) {
@@ -241,6 +243,23 @@ class RenewalTest {
         ViewDef old = store(query, "SELECT max(id) AS id FROM s.t");
 
         assertThat(renew(old).orElseThrow().view().failure()).contains("gone");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"live", "aside"})
+    void neitherViewOfAnEarlierReleasesTradeIsReplacedWhileBothRemain(String name) {
+        for (String view : List.of("live AS TABLE s.t", "aside AS TABLE s.t", "above AS SELECT id FROM live")) {
+            catalog = catalog.apply(bind(catalog, "CREATE MATERIALIZED VIEW " + view));
+        }
+        catalog = catalog.apply(new CatalogChange.SetProperty(new Property.Spared(
+                catalog.view("above").orElseThrow().id(),
+                catalog.view("aside").orElseThrow().id())));
+        String replacement = "CREATE OR REPLACE MATERIALIZED VIEW %s AS SELECT -id AS id FROM s.t";
+
+        assertThatThrownBy(() -> bind(catalog, replacement.formatted(name))).hasMessageContaining("was made on");
+        assertThat(bind(catalog, replacement.formatted("above"))).isNotEmpty();
+        catalog = catalog.apply(bind(catalog, "DROP MATERIALIZED VIEW aside"));
+        assertThat(bind(catalog, replacement.formatted("live"))).isNotEmpty();
     }
 
     @Test

@@ -78,7 +78,7 @@ public final class GatewayNode implements Node {
                 controller,
                 mirror,
                 targets,
-                History.of(env.config())::shown,
+                History.of(env.config(), controller)::shown,
                 SinkEnv.USUAL_PIECE_BYTES));
         NettyEnv watching = env.fork("monitor");
         Monitor monitor = new Monitor(new Cluster(watching, controller, mirror, meters, throttle, ids, admins, sinks));

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +84,12 @@ final class CatalogDesk {
 
     /** Makes a change of the controller's own, unless that has been overtaken, and calls back either way. */
     void change(List<CatalogChange> changes, Runnable then) {
-        take(() -> commandFor(changes, null, state.catalog()), _ -> then.run());
+        change(_ -> changes, then);
+    }
+
+    /** Likewise, for changes that follow from the catalog as it is when their turn comes. */
+    void change(Function<Catalog, List<CatalogChange>> changes, Runnable then) {
+        take(() -> commandFor(changes.apply(state.catalog()), null, state.catalog()), _ -> then.run());
     }
 
     void switchViews(Command.SwitchViews views, Runnable then) {

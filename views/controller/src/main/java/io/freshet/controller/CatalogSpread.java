@@ -39,6 +39,9 @@ final class CatalogSpread {
     /** By gateway, the oldest version whose rights it may go by. One that has ended lets no role in until it has the latest. */
     private final Map<String, Long> enforced = new HashMap<>();
 
+    /** By gateway, the version that it last said it has. */
+    private final Map<String, Long> reported = new HashMap<>();
+
     private final List<Waiter> waiters = new ArrayList<>();
     private Catalog latest;
 
@@ -69,7 +72,13 @@ final class CatalogSpread {
 
     void seen(Link<?> gateway, long version) {
         seen.put(gateway, version);
+        reported.put(gateway.peer(), version);
         onEnforced(gateway.peer(), version);
+    }
+
+    /** The gateways that have not said that they have this version. One that has ended may start again with its saved copy. */
+    List<String> behind(long version) {
+        return below(reported, version);
     }
 
     /** Calls back once the changes that made this version have spread, with the gateways that may still go by rights which are gone. */
@@ -115,7 +124,8 @@ final class CatalogSpread {
                 || change instanceof CatalogChange.FollowTables;
     }
 
-    private void whenEverywhere(long version, Runnable then) {
+    /** Waits, briefly, for the gateways that are in touch. */
+    void whenEverywhere(long version, Runnable then) {
         waiters.add(new Waiter(() -> seen.values().stream().allMatch(reached -> reached >= version), then));
         env.schedule(PATIENCE, () -> {
             seen.values().removeIf(reached -> reached < version);
@@ -146,8 +156,12 @@ final class CatalogSpread {
     }
 
     private List<String> lacking(long version) {
+        return below(enforced, version);
+    }
+
+    private List<String> below(Map<String, Long> versions, long version) {
         return env.config().names(Role.GATEWAY).stream()
-                .filter(gateway -> enforced.getOrDefault(gateway, 0L) < version)
+                .filter(gateway -> versions.getOrDefault(gateway, 0L) < version)
                 .toList();
     }
 

@@ -367,13 +367,13 @@ final class ControllerState {
     private Effect changeCatalog(CatalogDelta logged) {
         Catalog before = catalog;
         Catalog unplaced = logged.applyTo(before);
-        CatalogDelta delta = logged.naming(naming -> {
+        CatalogDelta delta = logged.droppingAt(moments.heads()).naming(naming -> {
             long object = naming.object();
             Moment floor = moments.latest(unplaced.storedSourcesOf(object));
             return new Property.Naming(
                     object, moments.heads(), floor == null ? null : floor.frontier(), naming.inherited());
         });
-        catalog = unplaced.namesVersion() < unplaced.version() ? unplaced : delta.applyTo(before);
+        catalog = delta.equals(logged) ? unplaced : delta.applyTo(before);
         moments.nameFromNowOn(catalog.namesVersion());
         before.sources().stream()
                 .filter(name -> !catalog.sources().contains(name))

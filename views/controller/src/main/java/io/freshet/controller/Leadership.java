@@ -26,6 +26,7 @@ import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.Property;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
@@ -89,6 +90,7 @@ final class Leadership {
     private final Admissions admissions;
     private final LostNodes lostNodes;
     private final Switchovers switchovers;
+    private final PassingNames passingNames;
     private final ShardMoves moves;
     private final SinkDesk sinks;
     private final Env env;
@@ -142,6 +144,7 @@ final class Leadership {
         lostNodes = new LostNodes(env, offers, admissions::changeNow);
         moves = new ShardMoves(env, stores);
         switchovers = new Switchovers(env, state, desk);
+        passingNames = new PassingNames(env, state, desk, watchers.spread(), stores);
         sinks = new SinkDesk(
                 state::catalog,
                 token -> tell(
@@ -191,6 +194,7 @@ final class Leadership {
                 }
                 droppedTables.catalogChanged();
                 watchers.catalogChanged(changed.delta());
+                passingNames.catalogChanged();
             }
             case Effect.Placed _ -> {
                 placing = false;
@@ -270,6 +274,7 @@ final class Leadership {
         stores.close();
         histories.close();
         switchovers.close();
+        passingNames.close();
         lostNodes.close();
         probes.values().forEach(SourceProbe::close);
     }
@@ -314,7 +319,13 @@ final class Leadership {
                 })
                 .toList();
         // Whatever the client does next, through any gateway, should meet the change: a revoked grant, a new view.
-        Runnable done = () -> watchers.spread().await(changes, version, answer);
+        Runnable done = () -> watchers.spread().await(changes, version, unreached -> {
+            if (unreached.isEmpty() && !changes.isEmpty()) {
+                passingNames.await(version, answer);
+            } else {
+                answer.accept(unreached);
+            }
+        });
         if (!created.isEmpty()) {
             sizes.refresh();
             awaitBirth(created, done);
@@ -358,7 +369,10 @@ final class Leadership {
                     state.catalog().runningViews().stream().map(ViewRef::of).toList(),
                     state.catalog().replacements().closed(),
                     state.catalog().replacements().frozen(),
-                    state.catalog().namesVersion());
+                    state.catalog().namesVersion(),
+                    state.catalog()
+                            .properties(Property.FormerSource.class)
+                            .collect(Collectors.toMap(Property.FormerSource::name, Property.FormerSource::droppedIn)));
             // Holds and late verdicts of PostgreSQL's sources are arranged for all sources at once.
             finder.serve(
                     state.catalog().followed().isEmpty()

@@ -2,6 +2,8 @@ package io.freshet.mirror;
 
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
 import io.freshet.mirror.contents.ViewContents;
 import io.freshet.plan.Catalog;
@@ -23,6 +25,11 @@ import org.jspecify.annotations.Nullable;
  * row. {@link Access} chooses how its rows are found.
  */
 public interface Mirror {
+    /** Whether a 42P01 says that the view was dropped or replaced. A filter's own is about a relation. */
+    static boolean isOfViewGone(SqlError error) {
+        return error.state() == SqlState.UNDEFINED_TABLE && error.message().startsWith("view \"");
+    }
+
     /** Runs a task once the mirror has finished what it is doing, if it is the caller, and otherwise now. */
     void afterTurn(Runnable task);
 

@@ -108,8 +108,8 @@ final class StoreCluster {
                     .forEach(name ->
                             sim.node(name).instance(Gateway.class).mirror().adopt(catalog));
         }
-        controller.execute(
-                () -> admin.declare(version, views.stream().map(ViewRef::of).toList(), List.of(), List.of(), 0));
+        controller.execute(() ->
+                admin.declare(version, views.stream().map(ViewRef::of).toList(), List.of(), List.of(), 0, Map.of()));
     }
 
     FakeWorker startWorker(int number, List<ViewDef> views, long rank) {

@@ -46,6 +46,7 @@ public final class StoreAdmin {
     private ShardMap map;
     private long catalogVersion = -1;
     private long namesVersion;
+    private Map<String, Long> droppedSources = Map.of();
     private List<ViewRef> views = List.of();
     private List<Long> closedViews = List.of();
     private List<Long> frozenViews = List.of();
@@ -102,7 +103,14 @@ public final class StoreAdmin {
     }
 
     /** Declares all the views of a committed catalog. Each shard is told until it has that version or a later one. */
-    public void declare(long version, List<ViewRef> all, List<Long> replaced, List<Long> frozen, long names) {
+    public void declare(
+            long version,
+            List<ViewRef> all,
+            List<Long> replaced,
+            List<Long> frozen,
+            long names,
+            Map<String, Long> sourcesDroppedIn) {
+        droppedSources = new TreeMap<>(sourcesDroppedIn);
         namesVersion = names;
         frozenViews = List.copyOf(frozen);
         closedViews = List.copyOf(replaced);
@@ -116,6 +124,14 @@ public final class StoreAdmin {
                 shards.values().forEach(ShardClient::sendCatalog);
             });
         }
+    }
+
+    /** The latest version of the catalog that every shard with views is known to have. */
+    public long leastCatalogVersion() {
+        return map.shards().stream()
+                .mapToLong(shard -> client(shard).declaredCatalog)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** How far each shard's log is known to have gone. */
@@ -242,6 +258,7 @@ public final class StoreAdmin {
         private final LeaderLink<Administration.Order, Administration.Notice> link;
         private Administration.@Nullable Mapped mapped;
         private long inheritedMap;
+        private long declaredCatalog;
         private long sessions;
 
         ShardClient(int shard, List<String> voters) {
@@ -274,6 +291,7 @@ public final class StoreAdmin {
                     answerForViews(seq -> new Command.Vouch(
                             doubt.at(), seq, past.latest(), droppedSince(doubt.catalogVersion()), reached()));
                 case Administration.Reached(Bookmark bookmark) -> bookmarks.put(shard, bookmark);
+                case Administration.Declared declared -> declaredCatalog = declared.catalogVersion();
                 case Administration.Inherited inherited -> inheritedMap = inherited.mapVersion();
                 case Administration.Mapped latest -> {
                     mapped = latest;
@@ -356,7 +374,8 @@ public final class StoreAdmin {
                     closedViews,
                     new Command.Moves(map.version(), arriving.toLongArray(), elsewhere.toLongArray()),
                     frozenViews,
-                    namesVersion > 0 && ClusterVersion.spoken() >= 6 ? namesVersion : null));
+                    namesVersion > 0 && ClusterVersion.spoken() >= 6 ? namesVersion : null,
+                    droppedSources.isEmpty() ? null : droppedSources));
         }
     }
 }

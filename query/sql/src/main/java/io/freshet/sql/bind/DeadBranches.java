@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeadBranches {
     /** These give NULL for a NULL operand of any type. */
-    private static final Set<String> COMPARISONS = Set.of("=", "<>", "<", "<=", ">", ">=");
+    private static final Set<String> COMPARISONS =
+            Set.of("=", "<>", "<", "<=", ">", ">=", "~~", "!~~", "~~*", "!~~*", "~*", "!~", "!~*", "@>", "<@");
 
     private static final Set<String> ARITHMETIC = Set.of("+", "-", "*", "/", "%");
 

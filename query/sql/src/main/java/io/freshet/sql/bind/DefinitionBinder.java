@@ -1,6 +1,7 @@
 package io.freshet.sql.bind;
 
 import io.freshet.core.Check;
+import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Collated;
@@ -20,6 +21,7 @@ import io.freshet.plan.ObjectKind;
 import io.freshet.plan.Plan;
 import io.freshet.plan.Premise;
 import io.freshet.plan.QualifiedName;
+import io.freshet.plan.Replacements;
 import io.freshet.plan.Sparing;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Trades;
@@ -185,6 +187,17 @@ final class DefinitionBinder {
 
     /** The change that gives a view a plan which was made from its present one. */
     CatalogChange replanning(ViewDef planned) {
+        if (catalog.replacements()
+                .draftOf(planned)
+                .filter(draft -> !draft.sql().equals(planned.sql()))
+                .isPresent()) {
+            throw new SqlError(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "could not serialize access because materialized view " + planned.name()
+                                    + " is being replaced",
+                            Replacements.AFTER_THE_SWITCH)
+                    .toException();
+        }
         context.premises.add(new Premise.HasDefinition(
                 catalog.beforeSwitch(catalog.viewOfRelation(planned.relation()).orElseThrow())));
         return new CatalogChange.ReplaceView(planned);
@@ -274,8 +287,13 @@ final class DefinitionBinder {
 
     /** For a statement that stores a query. Even with no change, it says which views that query is to read. */
     Bound build(String tag, List<CatalogChange> changes) {
+        return tradingBack(tag).orElseGet(() -> define(tag, changes, List.of()));
+    }
+
+    /** What must come first, if the views that have been named so far have each other's dependents. */
+    Optional<Bound> tradingBack(String tag) {
         List<CatalogChange> first = new Trades(catalog).beforeBuilding(List.copyOf(context.premises));
-        return first.isEmpty() ? define(tag, changes, List.of()) : Bound.Define.preliminary(tag, first);
+        return first.isEmpty() ? Optional.empty() : Optional.of(Bound.Define.preliminary(tag, first));
     }
 
     Bound define(String tag, List<CatalogChange> changes, List<String> notices) {
@@ -293,6 +311,7 @@ final class DefinitionBinder {
         }
         context.premises.addAll(trades.guards(premises, changes));
         Sparing sparing = new Sparing(catalog);
+        sparing.refuseReplacingTraded(premises, changes);
         List<CatalogChange> all = Lists.concat(changes, sparing.marking(premises, changes));
         List<String> spared = Lists.map(
                 sparing.sparedBy(premises, changes),

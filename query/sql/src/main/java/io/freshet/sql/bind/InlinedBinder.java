@@ -15,6 +15,7 @@ import io.freshet.plan.InlinedDef;
 import io.freshet.plan.InlinedQuery;
 import io.freshet.plan.ObjectKind;
 import io.freshet.plan.Plan;
+import io.freshet.plan.Premise;
 import io.freshet.plan.QualifiedName;
 import io.freshet.plan.Replacements;
 import io.freshet.plan.ViewDef;
@@ -25,6 +26,7 @@ import io.freshet.sql.bound.Effect;
 import io.freshet.sql.bound.SessionCall;
 import io.freshet.sql.rel.Lists;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,10 @@ final class InlinedBinder {
             throw Names.wrongKind(replaced, ObjectKind.VIEW);
         }
         long id = idOf(replaced);
+        Optional<Bound> first = definitions.tradingBack("CREATE VIEW");
+        if (first.isPresent()) {
+            return first.get();
+        }
         context.text = new BoundText(null, context.inlining.spansOf(create.text()));
         Input rows = context.inlining.within(
                 id,
@@ -242,6 +248,9 @@ final class InlinedBinder {
         catalog.replacements().requireSwitchedTo(old.edition());
         if (next.with(next.name(), old).equals(present) && present.isWrittenAs(next)) {
             return following(next, catalog);
+        }
+        if (context.clusterVersion >= 6) {
+            context.premises.add(Premise.HasNoOtherUsers.before(next, catalog));
         }
         CatalogChange change = new CatalogChange.DefineInlined(next);
         Catalog changed = catalog.apply(change);

@@ -9,6 +9,7 @@ import io.freshet.controller.protocol.Watch;
 import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
+import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
@@ -54,6 +55,8 @@ public final class Cluster {
     private static final Duration START_PATIENCE = Duration.ofSeconds(5);
     private static final Duration START_POLL = Duration.ofMillis(20);
 
+    private static final Duration NAMES_PATIENCE = Duration.ofSeconds(5);
+    private static final Duration NAMES_POLL = Duration.ofMillis(10);
     private static final Duration ROW_COUNTS_KEPT = Duration.ofSeconds(1);
 
     private record RowCounts(Map<Long, Long> byTable, long nanos) {}
@@ -101,7 +104,7 @@ public final class Cluster {
         this.followed = new FollowedTables(controller.catalog());
         this.meters = meters;
         this.throttle = throttle;
-        this.history = History.of(env.config());
+        this.history = History.of(env.config(), controller);
         this.maxConnections = ConnectionLimit.of(env.config()).served();
     }
 
@@ -204,6 +207,28 @@ public final class Cluster {
     public ViewRows unlessFuture(ViewDef view, ViewRows rows) {
         controller.refuseFutureTime(view, rows.moment());
         return rows;
+    }
+
+    /** Waits until no gateway can show what these names meant before. It fails with 57P03 if that takes long. */
+    public CompletableFuture<Done> awaitNames(Job job, List<Premise> names) {
+        long start = env.nanoTime();
+        return Futures.repeat(() -> {
+            for (Premise name : names) {
+                if (!name.isPassingIn(catalog())) {
+                    continue;
+                }
+                if (env.nanoTime() - start > NAMES_PATIENCE.toNanos()) {
+                    throw new SqlError(
+                                    SqlState.CANNOT_CONNECT_NOW,
+                                    "\"" + name.subject()
+                                            + "\" has a new meaning, but a gateway may still show the old one",
+                                    "The controller must reach this gateway, and either all the others or every shard of the view store.")
+                            .toException();
+                }
+                return Futures.againAfter(job.sleep(NAMES_POLL));
+            }
+            return Futures.stop();
+        });
     }
 
     /** What a statement's views must reflect. One that has taken another's name must also have come as far as that had. */

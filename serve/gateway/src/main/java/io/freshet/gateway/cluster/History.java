@@ -1,29 +1,45 @@
 package io.freshet.gateway.cluster;
 
+import io.freshet.controller.client.ControllerClient;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.plan.Property.FormerSource;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a cluster that was restored as a new history from its original, in the frontiers that clients see. A built-in source's
  * positions do that by starting in a fresh range. A frontier with no such source gets an entry that names the history.
  *
+ * <p>So does one at a position that an earlier source of the same name may have had.
+ *
  * @param base where the built-in sources' positions start, or 0 if the cluster was never restored
  */
-public record History(long base, List<String> builtInSources) {
-    public static History of(ClusterConfig config) {
-        return new History(config.get(ClusterSetting.HISTORY_BASE), config.sources());
+public record History(long base, List<String> builtInSources, Function<String, Optional<FormerSource>> formerSources) {
+    public static History of(ClusterConfig config, ControllerClient controller) {
+        return new History(
+                config.get(ClusterSetting.HISTORY_BASE),
+                config.sources(),
+                name -> FormerSource.named(name, controller.catalog()));
     }
 
     /** The frontier as clients get it. */
     public Frontier shown(Frontier frontier) {
-        return base == 0 || builtInSources.stream().anyMatch(frontier::has)
+        long droppedIn = 0;
+        for (String source : frontier.sources()) {
+            FormerSource former = formerSources.apply(source).orElse(null);
+            if (former != null && frontier.position(source) <= former.last()) {
+                droppedIn = Math.max(droppedIn, former.droppedIn());
+            }
+        }
+        return droppedIn == 0 && (base == 0 || builtInSources.stream().anyMatch(frontier::has))
                 ? frontier
-                : frontier.join(Frontier.of(Frontier.HISTORY, base));
+                : frontier.join(Frontier.of(Frontier.HISTORY, base + droppedIn));
     }
 
     /**
@@ -40,7 +56,7 @@ public record History(long base, List<String> builtInSources) {
             throw new SqlException(
                     SqlState.SNAPSHOT_TOO_OLD,
                     "cannot resume after \"" + after
-                            + "\": it is from before the cluster was restored, or from another copy of it");
+                            + "\": it is from before the cluster was restored or a source was made again, or from another copy of the cluster");
         }
         return positions;
     }

@@ -119,7 +119,7 @@ record ViewRequest(
                 user,
                 user.settings(Map.of(Setting.ROLE.sqlName(), Setting.ROLE.initial()), planned::catalog),
                 () -> {
-                    throw SqlException.unsupported("over HTTP, a view that asks about its transaction or the catalog");
+                    throw SqlException.unsupported("over HTTP, a view that asks about its transaction");
                 },
                 () -> now,
                 null);

@@ -47,6 +47,8 @@ final class ViewRoutes {
     private CompletableFuture<ViewRequest> request(Job job, Exchange exchange, String name, User user) {
         return ViewRequest.parse(job, exchange, cluster, name, user)
                 .thenCompose(request -> cluster.checkHistories(job, request.settings(), request.view()::sources)
+                        .thenCompose(
+                                _ -> cluster.awaitNames(job, request.terms().premises()))
                         .thenApply(_ -> request));
     }
 

@@ -144,12 +144,20 @@ final class StatementRunner {
         return session.transactions
                 .settle(job)
                 .thenCompose(_ -> session.cluster.checkHistories(job, session.settings, planned::sourcesRead))
-                .thenCompose(_ -> planned.prepared().statement() instanceof Bound.Modify
-                        ? InlinedNames.confirm(session, job, planned)
-                        : Futures.done())
+                .thenCompose(_ -> awaitNames(job, invocation, planned))
                 .thenCompose(_ -> planned.prepared().statement() instanceof Bound.ModifyEach
                         ? session.transactions.withoutConflict(job, run)
                         : run.get());
+    }
+
+    /** DDL reads no rows, so it need not wait for a name that is passing. */
+    private CompletableFuture<Done> awaitNames(Job job, Invocation invocation, Planned planned) {
+        if (planned.prepared().statement() instanceof Bound.Modify) {
+            return InlinedNames.confirm(session, job, planned);
+        }
+        return invocation.statement().isDefinition()
+                ? Futures.done()
+                : session.cluster.awaitNames(job, planned.prepared().lookups().premises());
     }
 
     private static void checkShape(Invocation invocation, Planned planned) {

@@ -13,6 +13,7 @@ import io.freshet.gateway.async.Signal;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.limit.SharedClaim;
+import io.freshet.mirror.Mirror;
 import io.freshet.mirror.Subscription;
 import io.freshet.mirror.SubscriptionRequest;
 import io.freshet.mirror.Update;
@@ -23,7 +24,6 @@ import io.freshet.runtime.Stage;
 import io.freshet.runtime.Timer;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -67,6 +67,7 @@ public final class Feed implements AutoCloseable {
     private long noticedAt;
     private long spokeAt;
     private boolean owesSilence;
+    private boolean hasLineSinceNotice;
     private long lineAt;
     private boolean mayRepeat;
     private boolean isOpen;
@@ -77,7 +78,6 @@ public final class Feed implements AutoCloseable {
     /** Whether it was opened without an update, and has had no notice since. */
     private boolean isUntold;
 
-    private @Nullable Moment reviewed;
     private int steps;
     private long allowedAtVersion = -1;
     private int spoken;
@@ -228,6 +228,9 @@ public final class Feed implements AutoCloseable {
                 delivered = update.moment();
                 lineAt = cluster.env().nanoTime();
                 mayRepeat = speaksEachSecond;
+                spokeAt = lineAt;
+                owesSilence = true;
+                hasLineSinceNotice = true;
             }
             if (update != null && update.heapBytes() > BIG_UPDATE_BYTES) {
                 SharedClaim claim = update.encoding(SharedClaim.class, shared -> new SharedClaim(shared.heapBytes()));
@@ -240,7 +243,7 @@ public final class Feed implements AutoCloseable {
             return update;
         } catch (SqlException e) {
             awaitsCatalog = isOpen
-                    && e.state() == SqlState.UNDEFINED_TABLE
+                    && Mirror.isOfViewGone(e.error())
                     && terms.holdIn(cluster.catalog())
                     && cluster.catalog()
                             .viewOfRelation(view.relation())
@@ -253,7 +256,7 @@ public final class Feed implements AutoCloseable {
 
     /** It may have been bound by a catalog that was out of date, and its statement can no longer be bound again. */
     private boolean isBoundToWhatIsGone(SqlException e) {
-        return isOpen && delivered == null && e.state() == SqlState.UNDEFINED_TABLE;
+        return isOpen && delivered == null && Mirror.isOfViewGone(e.error());
     }
 
     private SqlException explained(SqlException e) {
@@ -356,6 +359,7 @@ public final class Feed implements AutoCloseable {
         if (lag.isPresent()) {
             owesSilence |= isUntold && delivered == null;
             isUntold = false;
+            hasLineSinceNotice = false;
             noticedAt = now;
             spokeAt = now;
             onLag.accept(lag.get());
@@ -397,18 +401,15 @@ public final class Feed implements AutoCloseable {
     }
 
     /**
-     * A gateway that loses the controller may be the one that is cut off, and notices would keep its clients from
-     * leaving. So it falls silent once. One who comes later and can't be served is told why early, and then gets the same
-     * silence. Those who stay get notices as usual.
+     * A gateway that loses the controller may be the one that is cut off, and notices would keep its clients from leaving. So once
+     * its lines stop too, it falls silent once, counting from the last thing that it sent. One who comes later and can't be served is
+     * told why early, and then gets the same silence. Those who stay get notices as usual.
      */
     private boolean keepsSilent(long now) {
-        if (!Objects.equals(delivered, reviewed)) {
-            reviewed = delivered;
-            spokeAt = now;
-        }
         boolean isCutOff = !cluster.controller().isConnected();
         owesSilence = !isCutOff || (owesSilence && now - spokeAt < SILENCE_NANOS);
-        return isCutOff && owesSilence;
+        // A notice may follow each line, so that an outage of the controller alone costs none.
+        return isCutOff && owesSilence && !hasLineSinceNotice;
     }
 
     @Override

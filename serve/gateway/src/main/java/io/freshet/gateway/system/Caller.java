@@ -70,7 +70,11 @@ public record Caller(
         return user().searchPath(catalog(), settings);
     }
 
+    Catalog listedCatalog() {
+        return session == null ? catalog() : transaction.get().listedCatalog().withCommittedViews();
+    }
+
     Catalog catalog() {
-        return transaction.get().catalog().withCommittedViews();
+        return (session == null ? cluster.catalog() : transaction.get().catalog()).withCommittedViews();
     }
 }

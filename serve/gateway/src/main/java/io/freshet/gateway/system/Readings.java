@@ -27,7 +27,7 @@ final class Readings {
     private CompletableFuture<Search> search() {
         if (search == null) {
             search = caller.cluster().catchUp(job).thenCompose(_ -> {
-                Catalog catalog = caller.transaction().get().listedCatalog().withCommittedViews();
+                Catalog catalog = caller.listedCatalog();
                 long role = caller.user().roleIn(catalog);
                 List<String> path = caller.searchPath();
                 return Image.kept(catalog, role)

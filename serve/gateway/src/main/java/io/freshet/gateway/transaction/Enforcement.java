@@ -41,7 +41,7 @@ public final class Enforcement {
     /**
      * Call it last of all. It fails with 40003, though the commit stands.
      *
-     * @param unreached the gateways that may still honour a right which this commit has taken away
+     * @param unreached the gateways that may still honour a right which this commit has taken away, or a name that it has passed on
      */
     CompletableFuture<Done> require(Cluster cluster, Job job, List<String> unreached) {
         if (!mayBeSecondTry || !unreached.isEmpty()) {
@@ -59,7 +59,7 @@ public final class Enforcement {
                 : CompletableFuture.failedFuture(new SqlError(
                                 SqlState.STATEMENT_COMPLETION_UNKNOWN,
                                 "the transaction was committed, but " + String.join(", ", unreached)
-                                        + " could not be reached, and may still go by the old rights",
+                                        + " could not be reached, and may still go by the old rights or names",
                                 "They apply there once it reaches the controller. Stop it to be sure: after a restart it lets no role in until then.")
                         .toException());
     }

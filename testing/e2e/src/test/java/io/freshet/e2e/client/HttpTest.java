@@ -74,6 +74,14 @@ class HttpTest {
     }
 
     @Test
+    void aPlainViewMayAskAboutRoles() throws Exception {
+        sql.run("CREATE VIEW web_own AS SELECT id FROM web WHERE id = 1 AND pg_has_role('freshet', 'member')");
+
+        assertThat(send(request("/views/web_own")).body()).endsWith("\"rows\":[{\"id\":1}]}\n");
+        sql.run("DROP VIEW web_own");
+    }
+
+    @Test
     void readsRowsAsToJsonWritesThem() throws Exception {
         assertThat(send(request("/views/web?cost=1.500"))
                         .body()

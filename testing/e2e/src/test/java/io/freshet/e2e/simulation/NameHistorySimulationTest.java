@@ -35,7 +35,7 @@ class NameHistorySimulationTest {
 
     private record Shown(long definition, long commits, long millis) {
         boolean isAsLateAs(Shown other) {
-            return commits >= other.commits && millis >= other.millis;
+            return definition >= other.definition && commits >= other.commits && millis >= other.millis;
         }
 
         Shown join(Shown other) {
@@ -151,12 +151,8 @@ class NameHistorySimulationTest {
             });
         }
 
-        /**
-         * Until a swap is acknowledged, the earlier definition may follow the later one. That is an open bug, which
-         * {@link RenamingSimulationTest} shows, so it is expected here.
-         */
         private void judge(Shown shown, Shown before) {
-            if (!shown.isAsLateAs(before) && shown.definition >= before.definition) {
+            if (!shown.isAsLateAs(before)) {
                 wrong.add(shown + " came after " + before);
             }
             for (Shown other : seen) {

@@ -1,7 +1,6 @@
 package io.freshet.e2e.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.gateway.cluster.ViewRenewal;
 import io.freshet.gateway.statement.Statements;
@@ -333,17 +332,123 @@ class RenamingSimulationTest {
         assertThat(succeed(one, "TABLE shown")).isEqualTo("1");
     }
 
-    /** Expected to fail: see journal/bugs/name-shows-its-old-view-until-the-shard-has-heard.md. */
-    @Test
-    void openBugAGatewayShowsTheOldViewWhileItsShardHasMissedTheSwapToo() {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        live  | ALTER TABLE live RENAME TO old; ALTER TABLE next RENAME TO live
+        plain | CREATE OR REPLACE VIEW plain AS TABLE next
+        live  | DROP MATERIALIZED VIEW live CASCADE; CREATE MATERIALIZED VIEW live AS TABLE next
+        """)
+    void aNameDoesNotPassWhileAGatewayAndAShardHaveBothMissedIt(String name, String change) {
         sim.network()
                 .cut((from, to) -> (from.startsWith("controller-") && to.matches("gateway-2|store-.*"))
                         || (from.startsWith("worker-") && to.startsWith("store-")));
-        succeed(one, SWAP);
-        sim.after(Duration.ofSeconds(15), sim.network()::heal);
-        SqlClient.Answer answer = two.run("TABLE live");
 
-        assertThatThrownBy(() -> assertThat(answer.value()).isNotEqualTo("1")).isInstanceOf(AssertionError.class);
+        assertThat(one.run(change)).matches(SqlClient.Answer::isUnknown);
+        assertThat(one.run("TABLE " + name).state()).isEqualTo("57P03");
+        succeed(one, "CREATE VIEW unrelated AS TABLE a.item");
+        assertThat(succeed(one, "TABLE unrelated")).isEqualTo("1");
+
+        sim.network().heal();
+        assertThat(succeed(one, "TABLE " + name)).isEqualTo("-1");
+        assertThat(succeed(two, "TABLE " + name)).isEqualTo("-1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"gateway-2", "store-.*"})
+    void eitherAloneHoldsUpNoSwap(String cutOff) {
+        sim.network().cut((from, to) -> from.startsWith("controller-") && to.matches(cutOff));
+        succeed(one, SWAP);
+
+        assertThat(succeed(one, "TABLE live")).isEqualTo("-1");
+        assertThat(two.run("TABLE live").value()).isNotEqualTo("1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        top  | CREATE OR REPLACE VIEW plain AS TABLE joined | CREATE OR REPLACE VIEW top AS TABLE joined
+        next | DROP MATERIALIZED VIEW next; CREATE MATERIALIZED VIEW next AS TABLE joined | ALTER TABLE next RENAME TO old; ALTER TABLE joined RENAME TO next
+        next | DROP MATERIALIZED VIEW next | CREATE MATERIALIZED VIEW next AS TABLE joined
+        """)
+    void aSecondChangeDoesNotEndTheWaitForAViewThatStandsStill(String name, String first, String second) {
+        succeed(one, """
+                CREATE TABLE b.item (n int PRIMARY KEY); CREATE VIEW top AS TABLE plain;
+                CREATE MATERIALIZED VIEW joined AS SELECT sum(n) AS n FROM (TABLE a.item UNION TABLE b.item) u""");
+        succeed(one, "TABLE joined");
+        sim.network().cut((from, to) -> from.matches("b-.*") != to.matches("b-.*"));
+        sim.runFor(Duration.ofSeconds(1));
+        succeed(one, "INSERT INTO a.item VALUES (2)");
+        succeed(one, "REFRESH MATERIALIZED VIEW live; REFRESH MATERIALIZED VIEW next");
+        assertThat(succeed(one, "SELECT abs(n) FROM " + name)).isEqualTo("3");
+        succeed(one, first);
+        succeed(one, second);
+        sim.after(Duration.ofSeconds(5), sim.network()::heal);
+
+        assertThat(succeed(one, "SELECT abs(n) FROM " + name)).isEqualTo("3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CREATE MATERIALIZED VIEW late", "CREATE OR REPLACE MATERIALIZED VIEW next"})
+    void aFunctionIsNotReplacedBehindAViewThatHasComeToUseIt(String define) {
+        defineViewOverFunction();
+        succeed(one, "BEGIN; " + TIMES.formatted(2));
+        succeed(two, define + " AS SELECT times(n) AS n FROM a.item");
+
+        assertThat(one.run("COMMIT").state()).isEqualTo("40001");
+    }
+
+    @Test
+    void aTransactionsOwnUsersOfAFunctionAreNoConflict() {
+        defineViewOverFunction();
+        succeed(one, "BEGIN; " + TIMES.formatted(2) + "; CREATE MATERIALIZED VIEW late AS SELECT times(n) FROM a.item");
+        succeed(one, TIMES.formatted(3) + "; CREATE OR REPLACE MATERIALIZED VIEW scaled AS TABLE late");
+        succeed(one, "CREATE OR REPLACE MATERIALIZED VIEW next AS SELECT times(times) FROM scaled");
+        succeed(one, TIMES.formatted(4));
+        succeed(one, "COMMIT");
+
+        assertThat(succeed(two, "TABLE next")).isEqualTo("16");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"MATERIALIZED VIEW, live, SELECT sum(n) AS n FROM a.item", "VIEW, plain, TABLE live"})
+    void aTwinMayComeToReadADependentOfTheOldView(String kind, String name, String query) {
+        succeed(one, "CREATE %s report AS SELECT 2 * n AS n FROM %s".formatted(kind, name));
+        succeed(
+                one,
+                "CREATE %s twin AS %s; ALTER TABLE %s RENAME TO old; ALTER TABLE twin RENAME TO %3$s"
+                        .formatted(kind, query, name));
+        succeed(one, "CREATE OR REPLACE %s %s AS TABLE report".formatted(kind, name));
+
+        assertThat(succeed(two, "TABLE " + name)).isEqualTo("2");
+    }
+
+    @Test
+    void aFilterThatMissesATableIsNotTakenForADrop() {
+        succeed(
+                two,
+                "DECLARE c CURSOR FOR SUBSCRIBE live WHERE has_table_privilege(rpad('a.item', 5 + n::int, 's'), 'SELECT'); FETCH 2 FROM c");
+        succeed(one, "INSERT INTO a.item VALUES (2)");
+
+        SqlClient.Answer answer = two.run("FETCH 100 FROM c");
+        for (int repeats = 0; answer.succeeded() && repeats < 10; repeats++) {
+            answer = two.run("FETCH 100 FROM c");
+        }
+        assertThat(answer.state()).isEqualTo("42P01");
+    }
+
+    @Test
+    void aFunctionsReplacementDoesNotOvertakeThatOfItsUser() {
+        defineViewOverFunction();
+        sim.network().cut((from, to) -> from.startsWith("worker-") && to.startsWith("store-"));
+        List<SqlClient.Answer> replaced = new ArrayList<>();
+        two.query("CREATE OR REPLACE MATERIALIZED VIEW scaled AS SELECT -times(n) AS times FROM a.item", replaced::add);
+        sim.runUntil(() -> !gateways.catalog().replacements().drafts().isEmpty());
+        sim.after(Duration.ofSeconds(3), sim.network()::heal);
+        assertThat(one.run(TIMES.formatted(2)).state()).isIn(null, "40001");
+        sim.runUntil(() -> !replaced.isEmpty());
+
+        assertThat(replaced.getFirst().state()).isNull();
+        succeed(one, TIMES.formatted(2));
+        assertThat(succeed(one, "TABLE scaled")).isEqualTo("-2");
     }
 
     private void defineViewOverFunction() {

@@ -59,7 +59,10 @@ final class SqlClient {
     /** The notices and warnings that it has been sent. */
     final List<String> notices = new ArrayList<>();
 
-    /** Those of its last answer, with an empty text for NULL. */
+    /** When it was sent anything. */
+    final List<Duration> heardAt = new ArrayList<>();
+
+    /** The rows of its last answer, with an empty text for NULL. */
     final List<List<String>> rows = new ArrayList<>();
 
     private final Simulation sim;
@@ -235,6 +238,7 @@ final class SqlClient {
         }
 
         private void receive(byte[] bytes) {
+            heardAt.add(sim.elapsed());
             for (ByteBuffer in = ByteBuffer.wrap(bytes); in.hasRemaining() && equals(connection); ) {
                 char type = (char) in.get();
                 byte[] body = new byte[in.getInt() - Integer.BYTES];

@@ -96,7 +96,7 @@ public final class CatalogWriter {
             return version;
         }
 
-        /** Once it has committed, the gateways that may still go by rights that it took away. */
+        /** Once it has committed, the gateways that may still go by rights that it took away, or names that it passed on. */
         public List<String> unreached() {
             return unreached;
         }

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
@@ -98,7 +99,8 @@ public final class ServingBenchmark {
                         views.stream().map(view -> ViewRef.of(view.definition)).toList(),
                         List.of(),
                         List.of(),
-                        0));
+                        0,
+                        Map.of()));
         for (int number = 0; number < RUNS; number++) {
             int run = number;
             List<SyntheticView> own = IntStream.range(0, VIEWS)

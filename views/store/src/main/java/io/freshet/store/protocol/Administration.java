@@ -1,6 +1,7 @@
 package io.freshet.store.protocol;
 
 import io.freshet.consensus.Bookmark;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.runtime.net.Protocol;
 import io.freshet.store.ViewStatus;
@@ -61,6 +62,11 @@ public final class Administration {
     /** The shard serves nothing until it has a {@link Command.Vouch} for this. */
     @Tag(5)
     public record InDoubt(Command.Doubt doubt) implements Notice {}
+
+    /** The shard has applied the declaration of this version of the catalog. */
+    @Tag(10)
+    @Since(6)
+    public record Declared(long catalogVersion) implements Notice {}
 
     public record Describe() {}
 

@@ -20,6 +20,7 @@ public sealed interface Command {
      * @param closed the views that have been, or are about to be, replaced. They still take steps.
      * @param frozen those that are still shown, and take no more steps; null up to format 4
      * @param namesVersion as {@link Moment#namesVersion}, for that catalog
+     * @param droppedSources by a source's name, the version of the catalog that last dropped one
      */
     @Tag(1)
     record Declare(
@@ -28,11 +29,12 @@ public sealed interface Command {
             List<Long> closed,
             Moves moves,
             @Nullable List<Long> frozen,
-            @Since(6) @Nullable Long namesVersion)
+            @Since(6) @Nullable Long namesVersion,
+            @Since(6) @Nullable Map<String, Long> droppedSources)
             implements Command {
         public Declare(
                 long catalogVersion, List<ViewRef> views, List<Long> closed, Moves moves, @Nullable List<Long> frozen) {
-            this(catalogVersion, views, closed, moves, frozen, null);
+            this(catalogVersion, views, closed, moves, frozen, null, null);
         }
 
         public Declare(long catalogVersion, List<ViewRef> views, List<Long> closed, Moves moves) {

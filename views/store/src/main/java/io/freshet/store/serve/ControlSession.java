@@ -1,6 +1,7 @@
 package io.freshet.store.serve;
 
 import io.freshet.consensus.Bookmark;
+import io.freshet.core.ClusterVersion;
 import io.freshet.runtime.net.Link;
 import io.freshet.store.protocol.Administration;
 import io.freshet.store.protocol.Command;
@@ -61,6 +62,10 @@ final class ControlSession implements Link.Listener<Administration.Order> {
         leadership.propose(command, result -> {
             if (command instanceof Command.Inherit inherit && result instanceof Result.Applied) {
                 link.send(new Administration.Inherited(inherit.mapVersion()));
+            }
+            if (command instanceof Command.Declare && ClusterVersion.spoken() >= 6) {
+                link.send(new Administration.Declared(
+                        leadership.shard().directory().catalogVersion()));
             }
             tellOfDoubt();
             if (!leadership.isSealed()) {

@@ -171,6 +171,7 @@ public final class ViewDirectory {
 
     /** Makes these the views, and returns those that are gone because they were dropped or have moved. */
     List<StoredView> declare(Command.Declare declare) {
+        long known = catalogVersion;
         catalogVersion = declare.catalogVersion();
         namesVersion = declare.namesVersion();
         if (declare.moves().mapVersion() > mapVersion) {
@@ -205,6 +206,14 @@ public final class ViewDirectory {
             }
         });
         deferred.keySet().retainAll(namesKept);
+        Objects.requireNonNullElse(declare.droppedSources(), Map.<String, Long>of())
+                .forEach((source, version) -> {
+                    // Gateways tell its frontiers from those of a later source of that name.
+                    if (version > known) {
+                        List.of(tombstones, deferred)
+                                .forEach(byName -> byName.replaceAll((_, marks) -> marks.without(source)));
+                    }
+                });
         // It is never taken back: a mirror that comes late must learn that a view was replaced, not just dropped.
 
         closed.addAll(declare.closed());

@@ -244,6 +244,17 @@ class ShardTest {
     }
 
     @Test
+    void aDroppedSourceTakesItsTombstonesAlongButNotItsSuccessors() {
+        Map<String, Long> dropped = Map.of(at(10).frontier().sources().getFirst(), 3L);
+        apply(new Command.Declare(
+                3, List.of(new ViewRef(B, "b", null)), List.of(), Command.Moves.NONE, null, null, dropped));
+        apply(new Command.Declare(4, List.of(), List.of(), Command.Moves.NONE, null, null, dropped));
+
+        assertThat(shard.directory().tombstones("a").frontiers()).isEmpty();
+        assertThat(shard.directory().tombstones("b").frontiers()).containsExactly(at(10).frontier());
+    }
+
+    @Test
     void aViewThatMovesAwayIsNotDroppedAndSaysHowFarItGot() {
         step(token, 10, 11);
         apply(new Command.Declare(
