@@ -52,7 +52,7 @@ public sealed interface CatalogChange permits Premise, CatalogChange.Step {
      * @param revision rises with each change to the tables, so that a deposed capture leader can't bring old ones back
      * @param lost the identities of tables, columns and labels that can't be told from others. It is null in a log of
      *     format 4 or earlier, whose replay must freeze no view.
-     * @param apart true if the views that are frozen switch each by itself, and null if all these views switch together
+     * @param apart true if frozen views switch each by itself, and unrelated replacements go on. It is null before version 6.
      */
     @Tag(7)
     record FollowTables(

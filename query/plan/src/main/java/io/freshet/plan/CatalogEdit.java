@@ -232,7 +232,7 @@ final class CatalogEdit {
                 || next.replacements.requested().stream()
                         .anyMatch(
                                 view -> view.sources().contains(source.name()) && tables.isStale(view.guardedPlan()))) {
-            next.replacements.force(source.name(), change, next.version(), tables::awaitsCopy);
+            next.replacements.force(source.name(), change, next.version(), tables);
         }
         if (change.lost() != null) {
             next.replacements.freezeRetired(tables::awaitsCopy);

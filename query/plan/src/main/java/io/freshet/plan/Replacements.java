@@ -330,21 +330,29 @@ public final class Replacements {
 
     /**
      * Freezes the views that these definitions replace, or starts to close them at once, since they would be wrong from now on. Whatever
-     * else was being replaced over the source is given up.
+     * else was being replaced is given up, if the change concerns it.
      *
      * @param change its definitions include one for each view that is frozen, if there are any
-     * @param awaitsCopy whether a definition reads a table that is being copied
      */
-    void force(String source, CatalogChange.FollowTables change, long batch, Predicate<ViewDef> awaitsCopy) {
+    void force(String source, CatalogChange.FollowTables change, long batch, FollowedTables tables) {
+        Predicate<ViewDef> awaitsCopy = tables::awaitsCopy;
         List<ViewDef> views =
                 change.views().stream().map(CatalogChange.Replanned::view).toList();
         boolean freezes = change.lost() != null;
+        Set<Long> entangled = entangledWith(views);
+        Predicate<ViewDef> isConcerned = change.apart() == null
+                ? view -> view.sources().contains(source)
+                : view -> entangled.contains(view.relation())
+                        || (view.sources().contains(source)
+                                && (tables.isStale(view.plan())
+                                        || tables.isStale(view.guardedPlan())
+                                        || tables.hasOtherConventions(view)));
         for (List<ViewDef> members : switches()) {
             if (members.stream().anyMatch(this::replacesFrozen)
                     ? !views.isEmpty()
                     : members.stream()
-                            .anyMatch(draft -> draft.sources().contains(source)
-                                    || named.require(draft.scan()).sources().contains(source))) {
+                            .anyMatch(draft ->
+                                    isConcerned.test(draft) || isConcerned.test(named.require(draft.scan())))) {
                 SqlException conflict = CatalogEdit.changedMeanwhile("source " + source);
                 if (members.stream().anyMatch(this::isClosing)) {
                     throw conflict;
@@ -361,6 +369,30 @@ public final class Replacements {
         switches().stream()
                 .filter(members -> members.stream().anyMatch(draft -> forced.contains(draft.relation())))
                 .forEach(members -> freezeOrClose(members, awaitsCopy.and(_ -> freezes)));
+    }
+
+    /** The relations whose drafts would share a switch with these definitions: they, their readers, and what any of those reads. */
+    private Set<Long> entangledWith(List<ViewDef> views) {
+        List<ViewDef> all = Stream.of(views, named.all(), drafts())
+                .flatMap(Collection::stream)
+                .toList();
+        Set<Long> above = new HashSet<>(relationsOf(views));
+        for (int size = 0; size < above.size(); ) {
+            size = above.size();
+            all.stream()
+                    .filter(view -> inputsOf(view).anyMatch(above::contains))
+                    .forEach(view -> above.add(view.relation()));
+        }
+        return Stream.concat(
+                        above.stream(),
+                        all.stream()
+                                .filter(view -> above.contains(view.relation()))
+                                .flatMap(Replacements::inputsOf))
+                .collect(Collectors.toSet());
+    }
+
+    private static Stream<Long> inputsOf(ViewDef view) {
+        return view.plan().find(Plan.ViewScan.class).stream().map(Plan.ViewScan::relation);
     }
 
     private void freezeOrClose(List<ViewDef> members, Predicate<ViewDef> awaitsCopy) {

@@ -269,9 +269,15 @@ class EarlierIdentitiesTest {
 
     @Test
     void aViewThatWaitsForItsTablesCopyHoldsUpNoOther() {
-        restore(in("one", 10, "t k; u k"));
+        restore(in("one", 10, "t k; u k; calm k"));
+        run("CREATE MATERIALIZED VIEW of_calm AS TABLE s.calm");
+        run("CREATE MATERIALIZED VIEW below AS TABLE s.calm");
         run("CREATE MATERIALIZED VIEW of_t AS TABLE s.t");
         run("CREATE MATERIALIZED VIEW of_u AS TABLE s.u");
+        run("CREATE MATERIALIZED VIEW above AS TABLE of_u UNION ALL TABLE below");
+        for (String name : List.of("of_calm", "below")) {
+            run("CREATE OR REPLACE MATERIALIZED VIEW " + name + " AS SELECT k FROM s.calm WHERE k > 0");
+        }
         for (String name : List.of("t", "u")) {
             List<TableDef> tables = catalog.tablesOf("s").stream()
                     .map(table -> table.name().equals(name)
@@ -281,8 +287,11 @@ class EarlierIdentitiesTest {
             catalog = catalog.apply(Replanner.follow(catalog, SOURCE, catalog.version(), tables, lost, Schema::newId));
         }
 
-        assertThat(catalog.replacements().frozen()).hasSize(2);
-        assertThat(catalog.replacements().switches()).hasSize(2);
+        assertThat(catalog.replacements().frozen()).hasSize(3);
+        assertThat(catalog.replacements().switches())
+                .extracting(drafts ->
+                        drafts.stream().map(ViewDef::name).sorted().toList().toString())
+                .containsExactlyInAnyOrder("[of_t]", "[above, of_u]", "[of_calm]");
     }
 
     /** @param tables each one's name and columns, with semicolons between them */
