@@ -34,6 +34,7 @@ public final class Enforcement {
 
     public void note(Bound.Define define, Catalog catalog) {
         mayBeSecondTry |= define.changes().stream().allMatch(Premise.class::isInstance)
+                && define.notices().stream().noneMatch(notice -> notice.endsWith("already exists, skipping"))
                 && MAY_NARROW.matcher(define.tag()).matches()
                 && catalog.roles().all().stream().anyMatch(role -> !role.superuser() && role.id() != Roles.PUBLIC.id());
     }

@@ -94,6 +94,8 @@ class StaleCatalogSimulationTest {
             assertThat(answer.message()).contains("gateway-2 could not be reached");
         }
         assertThat(admin.run("DROP SOURCE IF EXISTS gone").state()).isEqualTo("40003");
+        assertThat(admin.run("ALTER TABLE a.t ADD COLUMN IF NOT EXISTS id int").state())
+                .isNull();
         assertThat(admin.run("CREATE VIEW own AS SELECT 1").state()).isNull();
         assertThat(admin.run("DROP VIEW own").state()).isNull();
 
