@@ -13,7 +13,7 @@
 
 **Failed attempts.** Refusing the `EXISTS` took away a documented form, and a refusal of the union missed its plan. The first version of this fix stopped at the filter that ties a subquery to its row's number, and four cases failed.
 
-**Test.** 18 more cases of `ActivityTest.aQueryTakesEachLockThatItsRowsCallForAndNoOther`, and `aRowThatWaitsForItsSubquerysLockIsGivenByTheOutcome`, which replaces the test of the refusal.
+**Test.** 19 more cases of `ActivityTest.aQueryTakesEachLockThatItsRowsCallForAndNoOther`, and `aRowThatWaitsForItsSubquerysLockIsGivenByTheOutcome`, which replaces the test of the refusal.
 
 **Cost.** None for other queries.
 

@@ -13,7 +13,6 @@ import io.freshet.plan.JoinKind;
 import io.freshet.plan.Plan;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.UniqueKey;
-import io.freshet.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -56,11 +55,7 @@ final class DependentJoins {
     /** Equal outer rows are told apart, so that each makes its own calls. */
     private Rel joinEach(JoinKind kind, Rel inner, Expr condition) {
         Column place = ids.fresh(SqlType.INT8);
-        Rel numbered = outer.window(
-                outer.keep(inner.free()).columns(),
-                List.of(),
-                List.of(new WindowCall.Rank(WindowCall.Ranking.ROW_NUMBER)),
-                List.of(place));
+        Rel numbered = outer.topK(outer.keep(inner.free()).columns(), List.of(), 0, Plan.TopK.NO_LIMIT, place);
         DependentJoins each = new DependentJoins(numbered, numbered, guard, ids);
         return each.join(kind, each.unnest(inner.filter(Conditions.isNotNull(place))), condition)
                 .keep(Lists.concat(outer.columns(), inner.columns()));

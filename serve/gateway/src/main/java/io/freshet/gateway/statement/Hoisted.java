@@ -29,6 +29,7 @@ record Hoisted(Plan rows, BitSet pending, Expr condition, List<Expr> outputs) {
             case Plan.UnionAll(List<Plan> branches) ->
                 union(branches.stream().map(Hoisted::of).toList(), plan);
             case Plan.Join join -> of(join);
+            case Plan.TopK top when onlyTellsRowsApart(top) -> of(top.input()).numbered(top);
             default -> unchanged(plan);
         };
         return hoisted.orElse(plan);
@@ -85,6 +86,10 @@ record Hoisted(Plan rows, BitSet pending, Expr condition, List<Expr> outputs) {
 
     private static boolean givesWholePartitions(Plan.TopK top) {
         return !top.partition().isEmpty() && top.offset() == 0 && top.limit() == Plan.TopK.NO_LIMIT && !top.numbered();
+    }
+
+    private static boolean onlyTellsRowsApart(Plan.TopK top) {
+        return top.numbered() && top.order().isEmpty() && top.offset() == 0 && top.limit() == Plan.TopK.NO_LIMIT;
     }
 
     private static Hoisted unchanged(Plan plan) {
@@ -164,6 +169,30 @@ record Hoisted(Plan rows, BitSet pending, Expr condition, List<Expr> outputs) {
                 pending,
                 Exprs.and(tests.stream().filter(this::waits).toList()),
                 outputs);
+    }
+
+    private Hoisted numbered(Plan.TopK original) {
+        List<Expr> keys = original.partition().stream().map(outputs::get).toList();
+        if (keys.stream().anyMatch(this::waits)) {
+            return unchanged(original);
+        }
+        int width = rows.types().size();
+        Plan numbered = new Plan.TopK(
+                new Plan.Project(
+                        candidates(),
+                        Stream.concat(ActingCalls.columnsOf(rows).stream(), keys.stream())
+                                .toList()),
+                IntStream.range(width, width + keys.size()).boxed().toList(),
+                List.of(),
+                0,
+                Plan.TopK.NO_LIMIT,
+                true);
+        Expr number = ActingCalls.columnOf(numbered, width + keys.size());
+        return new Hoisted(
+                numbered,
+                pending,
+                condition,
+                Stream.concat(outputs.stream(), Stream.of(number)).toList());
     }
 
     /** A group waits for the calls of all its rows. */
