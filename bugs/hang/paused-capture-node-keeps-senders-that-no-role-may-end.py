@@ -1,7 +1,7 @@
-"""If Freshet's role may not look for sessions, a paused capture node keeps its WAL senders, and the source stalls for as long.
+"""If Freshet's role may not mark its sessions, a paused capture node keeps its WAL senders, and the source stalls for as long.
 
 Promise: P67 and P70.
-Steps: a server has four WAL senders, and the role may not read pg_stat_activity. Pause the capture node that decodes, and write a row.
+Steps: a server has four WAL senders, and the role may take no advisory lock. Pause the capture node that decodes, and write a row.
 Expected: another node takes over, and the view gets the row. Got: it stands still for all 75 s.
 Cause: only the next leader ended a session that was idle outside a transaction.
 """
@@ -11,7 +11,8 @@ from harness import Cluster, Postgres, attempt, until, verdict
 pg = Postgres(settings=["fsync=off", "max_wal_senders=4"])
 app = pg.connect()
 app.execute("""CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE t;
-    CREATE USER reader REPLICATION IN ROLE pg_read_all_data; REVOKE SELECT ON pg_stat_activity FROM PUBLIC""")
+    CREATE USER reader REPLICATION IN ROLE pg_read_all_data;
+    REVOKE EXECUTE ON FUNCTION pg_try_advisory_lock_shared(int, int) FROM PUBLIC""")
 cluster = Cluster("--sources", "", "--workers", "1", memory_mb=4000)
 db = cluster.connect()
 db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url.replace('postgres@', 'reader@')}', publication 'p')")

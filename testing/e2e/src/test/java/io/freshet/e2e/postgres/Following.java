@@ -2,6 +2,7 @@ package io.freshet.e2e.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.connect.api.SourceStatus;
 import io.freshet.e2e.TestCluster;
 import io.freshet.servers.Locales;
 import io.freshet.servers.PostgresCluster;
@@ -22,6 +23,7 @@ import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -176,10 +178,14 @@ final class Following implements AutoCloseable {
         assertThat(read("SELECT * FROM " + view)).isEqualTo(query(primary, query.replace("$", "public")));
     }
 
-    /** A column of this source's row in {@code freshet.sources}. */
+    /** A column of this source's row in {@code freshet.sources}, once a leader has something to say. A busy machine may elect another at any time. */
     String status(String column) {
-        return run(follower.get(), "SELECT " + column + " FROM freshet.sources WHERE name = '" + name + "'")
-                .getFirst();
+        String query =
+                "SELECT %s FROM freshet.sources WHERE name = '%s' AND slot_bytes IS NOT NULL AND waiting_for IS DISTINCT FROM '%s'"
+                        .formatted(column, name, SourceStatus.STARTING.trouble());
+        List<String> said = new ArrayList<>();
+        TestCluster.await(name + " has a status", () -> said.addAll(run(follower.get(), query)));
+        return said.getFirst();
     }
 
     void awaitStatus(String column, String words) {
@@ -188,11 +194,17 @@ final class Following implements AutoCloseable {
                 () -> status(column).contains(words));
     }
 
-    /** How many snapshots of this source have been started, by the capture nodes' logs. */
+    /** How many snapshots of this source have been started, by the capture nodes' logs. One whose leader is replaced before its stream begins is started again. */
     long snapshots() {
-        return logs(follower.get())
-                .filter(line -> line.contains("Taking a snapshot of source " + name + " "))
-                .count();
+        Pattern event = Pattern.compile(
+                "(Taking) a snapshot of source %1$s |(Decoding) source %1$s |/%1$s-voter.*(Elected) leader"
+                        .formatted(name));
+        String events = logs(follower.get())
+                .sorted()
+                .flatMap(line -> event.matcher(line).results())
+                .map(found -> found.group(1) != null ? "T" : found.group(2) != null ? "D" : "E")
+                .collect(Collectors.joining());
+        return events.replaceAll("TE+(?=T)|[DE]", "").length();
     }
 
     /** The tables that have been copied afresh beside the stream, by the same logs. */

@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -164,11 +165,14 @@ class PostgresChangesTest {
                     "the last commit is taken", () -> run("TABLE unsent_v").contains("3"));
             source.write("INSERT INTO t VALUES (0)", "DELETE FROM t WHERE id = 0");
             source.awaitStatus("waiting_for", "can't send a change");
+            LongSupplier streams = () -> Following.logs()
+                    .filter(line -> line.contains("Decoding source unsent "))
+                    .count();
+            long before = streams.getAsLong();
             for (int i = 0; i < 30; i++) {
                 assertThat(source.status("state")).isEqualTo("stopped");
             }
-            assertThat(Following.logs().filter(line -> line.contains("Decoding source unsent ")))
-                    .hasSizeLessThan(3);
+            assertThat(streams.getAsLong()).isEqualTo(before);
             source.write("INSERT INTO t VALUES (2)");
             run("ALTER SOURCE unsent RESYNC");
             source.assertSame("unsent_v", ALL);

@@ -4,9 +4,7 @@ import static io.freshet.e2e.postgres.Following.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.freshet.e2e.Program;
 import io.freshet.servers.PostgresCluster;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -38,25 +36,6 @@ class PostgresLagTest {
             } finally {
                 servers.heal();
             }
-        }
-    }
-
-    @Test
-    void aServerThatIsSilentWhileItHasTheStreamKeepsIt() throws InterruptedException {
-        String sender = "SELECT active_pid FROM pg_replication_slots WHERE database = 'silent'";
-        try (PostgresCluster servers = new PostgresCluster();
-                Following source = Following.start("silent", servers, TABLE)) {
-            source.read("TABLE silent.t");
-            String pid = source.query(source.servers.standby(), sender).getFirst();
-            Program.run(List.of("bash", "-c", "kill -STOP " + pid)).succeeded();
-            try {
-                source.write("INSERT INTO t DEFAULT VALUES");
-                Thread.sleep(Duration.ofSeconds(17));
-            } finally {
-                Program.run(List.of("bash", "-c", "kill -CONT " + pid)).succeeded();
-            }
-            assertThat(source.read("TABLE silent.t")).containsExactly("1");
-            assertThat(source.query(source.servers.standby(), sender)).containsExactly(pid);
         }
     }
 }

@@ -7,6 +7,7 @@ import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
 import io.freshet.servers.PostgresCluster;
 import io.freshet.servers.PostgresServer;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -81,6 +82,26 @@ class PostgresSlotsTest {
             server.startAgain();
             assertThat(source.query(server, UNCONFIRMED)).containsExactly("0");
             servers.heal();
+        }
+    }
+
+    @Test
+    void aServerThatIsSilentWhileItHasTheStreamKeepsIt() throws InterruptedException {
+        String sender = "SELECT active_pid FROM pg_replication_slots WHERE database = 'silent'";
+        try (PostgresCluster servers = new PostgresCluster();
+                Following source = Following.prepare("silent", servers, TABLE).by(FRESHET)) {
+            run(FRESHET, servers.createSource("silent"));
+            source.read("TABLE silent.t");
+            String pid = source.query(source.servers.standby(), sender).getFirst();
+            Program.run(List.of("bash", "-c", "kill -STOP " + pid)).succeeded();
+            try {
+                source.write("INSERT INTO t DEFAULT VALUES");
+                Thread.sleep(Duration.ofSeconds(17));
+            } finally {
+                Program.run(List.of("bash", "-c", "kill -CONT " + pid)).succeeded();
+            }
+            assertThat(source.read("TABLE silent.t")).containsExactly("1");
+            assertThat(source.query(source.servers.standby(), sender)).containsExactly(pid);
         }
     }
 }
