@@ -68,6 +68,18 @@ To hold young commits back after an outage, so that old ones go first, was rejec
 
 **Cost.** After an outage of a busy source, many writes that waited over 1.75 s get `57P03`, where they went through.
 
+## After a restart of the source
+
+Script: `lost/write-behind-a-proxy-lands-late-after-its-source-restarted`. Found by the developer, by reading.
+
+**Cause.** A voter that had restarted didn't know when the commits in its log were made.
+
+**Fix.** It dates them by when its log's files were last written. To take them all for recent would refuse every write that waits out a restart, and a time in each entry would change every log's format.
+
+**Test.** `MuteProxySimulationTest.norDoesOneWhoseSourceHasRestartedSince`.
+
+**Left.** This one case trusts the wall clock, since no other outlasts a process. It fails if that jumps forward during the restart, or if a loss of power takes a file's last time with it.
+
 ## A write that is slow by itself
 
 Script: `lost/slow-write-behind-a-proxy-lands-late`. Found by the developer, by reading.
@@ -89,8 +101,3 @@ If the first client has gone, its write must come first or never (P28). If it is
 that a waiting client must answer. So it could keep both promises only by putting the slow write first, and making every later one wait. But let the sleep be `pg_advisory_lock(1)`, which the second client holds until it has written. Then no order keeps both.
 
 The same goes for a write that the proxy itself holds up: it looks like one that was just sent.
-
-## Still open
-
-`lost/write-behind-a-proxy-lands-late-after-its-source-restarted`. A voter that has restarted doesn't know when the commits in its log were made. To take them all for recent would refuse every write that waits out a restart,
-which `writesOutlastAnOutageOfTheirSource` forbids. A time in each entry would mend it as far as wall clocks can be trusted. That was not built.

@@ -12,11 +12,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's simulated folder. Replace its contents only while the node is not running. */
 public final class SimDisk implements Disk {
     private final SplittableRandom random;
+    private final LongSupplier wallMicros;
+    private final TreeMap<String, Long> written = new TreeMap<>();
     private final TreeMap<String, SimFile> files = new TreeMap<>();
     private final List<SimScratchFile> scratch = new ArrayList<>();
     private long capacity = 1L << 40;
@@ -31,7 +34,8 @@ public final class SimDisk implements Disk {
         private Copy() {}
     }
 
-    SimDisk(SplittableRandom random) {
+    SimDisk(SplittableRandom random, LongSupplier wallMicros) {
+        this.wallMicros = wallMicros;
         this.random = random;
     }
 
@@ -100,6 +104,11 @@ public final class SimDisk implements Disk {
     @Override
     public boolean exists(String path) {
         return files.containsKey(path);
+    }
+
+    @Override
+    public long writtenMicros(String path) {
+        return written.getOrDefault(path, 0L);
     }
 
     @Override
@@ -195,6 +204,7 @@ public final class SimDisk implements Disk {
             byte[] fitting = new byte[(int) Math.min(bytes.remaining(), room)];
             bytes.get(fitting);
             file.write(Math.toIntExact(position), fitting);
+            written.put(path, wallMicros.getAsLong());
             if (bytes.hasRemaining()) {
                 throw new DiskException("cannot write " + path + ": No space left on device", null);
             }

@@ -52,7 +52,7 @@ public final class SimNode {
         this.simulation = simulation;
         this.name = name;
         this.random = random;
-        this.disk = new SimDisk(random.split());
+        this.disk = new SimDisk(random.split(), this::wallMicros);
     }
 
     /** The node's name. */

@@ -1,6 +1,6 @@
 package io.freshet.controller;
 
-import io.freshet.consensus.client.Admission;
+import io.freshet.consensus.client.Permit;
 import io.freshet.consensus.client.WriterLink;
 import io.freshet.consensus.write.Stamp;
 import io.freshet.controller.protocol.CatalogWrites;
@@ -39,11 +39,11 @@ final class CatalogWriterSession implements Link.Listener<CatalogWrites.Change> 
 
     private void proceed() {
         for (CatalogWrites.Change change : List.copyOf(unleased.values())) {
-            Admission admission = link.admit(change.stamp(), retry);
-            if (admission == Admission.GRANTED) {
+            Permit permit = link.admit(change.stamp(), retry);
+            if (permit == Permit.GRANTED) {
                 unleased.remove(change.stamp().id());
                 log.accept(change);
-            } else if (admission == Admission.REFUSED) {
+            } else if (permit == Permit.REFUSED) {
                 ask(change.inquiry());
             }
         }

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,12 @@ public final class LeaderSessions {
     public void open(long leaderTerm) {
         term = leaderTerm;
         List.copyOf(sessions).forEach(Session::begin);
+    }
+
+    /** Before this process started, the group may have committed until this time by the wall clock. */
+    public void noteEarlierRun(long wallMicros) {
+        long ageMicros = Math.clamp(env.wallMicros() - wallMicros, 0, TimeUnit.DAYS.toMicros(365));
+        order.noteCommit(env.nanoTime() - TimeUnit.MICROSECONDS.toNanos(ageMicros));
     }
 
     /** Another member leads, and may have committed until now. */
@@ -147,16 +154,16 @@ public final class LeaderSessions {
         }
 
         @Override
-        public Admission admit(Stamp stamp, Runnable retry) {
+        public Permit admit(Stamp stamp, Runnable retry) {
             Long seenNanos = stamp.seenNanos();
             if (seenNanos != null && order.hasOvertaken(seenNanos)) {
-                return Admission.REFUSED;
+                return Permit.REFUSED;
             }
             if (!lease.isHeld()) {
-                return lease.await(retry) ? Admission.PENDING : Admission.REFUSED;
+                return lease.await(retry) ? Permit.PENDING : Permit.REFUSED;
             }
             order.noteCommit(seenNanos == null ? env.nanoTime() : seenNanos);
-            return Admission.GRANTED;
+            return Permit.GRANTED;
         }
 
         @Override

@@ -14,5 +14,5 @@ public interface WriterLink<R> extends Link<R> {
      *
      * @param retry called if it is pending, once the writer's lease has been renewed or has been waited for in vain
      */
-    Admission admit(Stamp stamp, Runnable retry);
+    Permit admit(Stamp stamp, Runnable retry);
 }

@@ -98,6 +98,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
             checkpoints.load(this::recover);
         });
         this.sessions = new LeaderSessions(env);
+        sessions.noteEarlierRun(MemberFiles.lastEntryMicros(env.disk()));
         this.diskRoom = new DiskRoom(env, members.size(), settings.diskReserveBytes());
         Calls.serve(env.network(), Transfer.PROTOCOL, new TransferServer(ledger, checkpoints, checkpointer));
         Calls.serve(

@@ -20,6 +20,9 @@ public interface Disk extends Scratch, ScratchFiles {
     /** Whether there is a file at this path. */
     boolean exists(String path);
 
+    /** When a file was last written, by the wall clock, or 0 if that is unknown. */
+    long writtenMicros(String path);
+
     /** The names of the files directly in a folder, sorted. A missing folder has none. */
     List<String> list(String folder);
 

@@ -86,6 +86,11 @@ final class FolderDisk implements Disk {
     }
 
     @Override
+    public long writtenMicros(String path) {
+        return root.resolve(path).toFile().lastModified() * 1000;
+    }
+
+    @Override
     public List<String> list(String folder) {
         Path path = root.resolve(folder);
         if (!Files.isDirectory(path)) {

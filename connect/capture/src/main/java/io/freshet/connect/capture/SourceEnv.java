@@ -173,6 +173,11 @@ final class SourceEnv extends ForwardingEnv {
         }
 
         @Override
+        public long writtenMicros(String path) {
+            return disk.writtenMicros(pathOf(path));
+        }
+
+        @Override
         public boolean exists(String path) {
             return disk.exists(pathOf(path));
         }

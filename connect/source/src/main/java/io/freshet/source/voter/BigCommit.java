@@ -1,6 +1,6 @@
 package io.freshet.source.voter;
 
-import io.freshet.consensus.client.Admission;
+import io.freshet.consensus.client.Permit;
 import io.freshet.core.SqlError;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
@@ -89,13 +89,13 @@ final class BigCommit {
     }
 
     private void finish() {
-        Admission verdict = committer.clear(submission, () -> {
+        Permit verdict = committer.clear(submission, () -> {
             awaitingLease = false;
             onWorkToDo.run();
         });
-        if (verdict == Admission.PENDING) {
+        if (verdict == Permit.PENDING) {
             awaitingLease = true;
-        } else if (verdict == Admission.REFUSED) {
+        } else if (verdict == Permit.REFUSED) {
             discard();
             onEnded.run();
         } else if (proposed > 0) {

@@ -1,6 +1,6 @@
 package io.freshet.source.voter;
 
-import io.freshet.consensus.client.Admission;
+import io.freshet.consensus.client.Permit;
 import io.freshet.consensus.write.Fate;
 import io.freshet.consensus.write.Fates;
 import io.freshet.consensus.write.Stamp;
@@ -36,20 +36,20 @@ final class Clearance {
         this.onDecided = onDecided;
     }
 
-    Admission check(Submission submission, Runnable retry) {
+    Permit check(Submission submission, Runnable retry) {
         if (submission.run().stamp().attempt() == Stamp.Attempt.HARMLESS) {
-            return Admission.GRANTED;
+            return Permit.GRANTED;
         }
         TransactionId known = submission.run().known();
         if (known != null && (isDeciding(submission) || fates().isBarred(known))) {
             submission.fail(List.of(), Fates.BARRED);
-            return Admission.REFUSED;
+            return Permit.REFUSED;
         }
-        Admission admission = submission.session().link().admit(submission.run().stamp(), retry);
-        if (admission == Admission.REFUSED) {
+        Permit permit = submission.session().link().admit(submission.run().stamp(), retry);
+        if (permit == Permit.REFUSED) {
             submission.refuse();
         }
-        return admission;
+        return permit;
     }
 
     /** Whether an entry about the transaction is on its way, so that its receipt can't be looked for yet. */

@@ -1,6 +1,6 @@
 package io.freshet.source.voter;
 
-import io.freshet.consensus.client.Admission;
+import io.freshet.consensus.client.Permit;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
@@ -262,7 +262,7 @@ final class Committer {
     }
 
     /** Asks whether a commit may take its place now. It is the caller's last step before it gives it one. */
-    Admission clear(Submission submission, Runnable retry) {
+    Permit clear(Submission submission, Runnable retry) {
         return clearance.check(submission, retry);
     }
 

@@ -1,6 +1,6 @@
 package io.freshet.source.voter;
 
-import io.freshet.consensus.client.Admission;
+import io.freshet.consensus.client.Permit;
 import io.freshet.core.SqlError;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
@@ -289,9 +289,9 @@ final class Lane implements Committer.Guard {
         if (!finished.equals(current)) {
             return;
         }
-        Admission verdict = committer.clear(finished.submission, () -> commitSmall(finished));
-        finished.awaitingLease = verdict == Admission.PENDING;
-        if (verdict == Admission.GRANTED) {
+        Permit verdict = committer.clear(finished.submission, () -> commitSmall(finished));
+        finished.awaitingLease = verdict == Permit.PENDING;
+        if (verdict == Permit.GRANTED) {
             committer.commit(finished.submission, finished.job, Committer.Guard.NONE);
         }
         if (!finished.awaitingLease) {

@@ -1,7 +1,7 @@
 package io.freshet.source.voter;
 
-import io.freshet.consensus.client.Admission;
 import io.freshet.consensus.client.LeaderWriter;
+import io.freshet.consensus.client.Permit;
 import io.freshet.consensus.write.Fate;
 import io.freshet.consensus.write.Stamp;
 import io.freshet.core.Heap;
@@ -315,9 +315,8 @@ final class Scheduler {
     }
 
     private void commitAtOnce(Submission submission, Job job) {
-        Admission verdict = committer.clear(submission, retryParked);
-        if (verdict == Admission.PENDING
-                || (verdict == Admission.GRANTED && !committer.commit(submission, job, lane))) {
+        Permit verdict = committer.clear(submission, retryParked);
+        if (verdict == Permit.PENDING || (verdict == Permit.GRANTED && !committer.commit(submission, job, lane))) {
             parked.add(submission);
         }
     }

@@ -79,6 +79,17 @@ class MuteProxySimulationTest {
     }
 
     @Test
+    void norDoesOneWhoseSourceHasRestartedSince() {
+        succeed(proxy, OLD);
+        holdUp(true, OLD);
+        succeed(one, "UPDATE a.kept SET v = 'new'");
+        sim.config().sourceVoters("a").forEach(voter -> sim.node(voter).restart());
+
+        assertThat(release().state()).isEqualTo("57P03");
+        assertThat(succeed(one, "SELECT v FROM a.kept")).isEqualTo("new");
+    }
+
+    @Test
     void writesOutlastAnOutageOfTheirSource() {
         List<String> voters = List.of("a-1", "a-2", "a-3");
         succeed(proxy, OLD);

@@ -371,6 +371,19 @@ class ReplacementsSimulationTest {
     }
 
     @Test
+    void aMigrationThatWasLeftOutCommitsAfterTheOther() {
+        succeed(two, "BEGIN; " + NEGATE_TOTAL + "; CREATE SCHEMA m");
+        holdFills();
+        List<SqlClient.Answer> preparing = send(two, "COMMIT");
+        succeed(one, "ALTER TABLE a.item ADD n int DEFAULT 3; " + DOUBLE_ITEMS.replace("2", "n"));
+        sim.network().heal();
+
+        assertThat(await(preparing).state()).isNull();
+        assertThat(succeed(one, "TABLE total")).isEqualTo("-300");
+        assertThat(succeed(one, SCHEMAS)).isEqualTo("1");
+    }
+
+    @Test
     void aMigrationDoesNotWaitForAViewThatItDrops() {
         succeed(one, "CREATE TABLE b.rate (parts int PRIMARY KEY)");
         succeed(one, "CREATE MATERIALIZED VIEW joined AS SELECT code FROM items, b.rate");

@@ -1,7 +1,7 @@
 package io.freshet.consensus.client;
 
 /** Whether a commit may take its place in a log. */
-public enum Admission {
+public enum Permit {
     /** Give it its place in this turn of the loop. */
     GRANTED,
     /** Ask again when called back. */
