@@ -12,3 +12,6 @@ Script: `promise/apply-places-a-node-on-a-machine-that-was-taken-out.py`. **Foun
 That also passes on a new machine's roles, which other copies took for "any". Logging the machines by themselves first would have let other copies lower their numbers in between.
 
 **Test.** `LayoutDriftTest.aMachineThatAnotherCopyTookOutGetsNoNode`.
+
+**What the fix broke.** A model testing it found that 0.4.0 calls a file with the new field invalid, before it looks at the version (`promise/earlier-release-calls-a-raised-cluster-file-invalid`). That release can't be changed, and refuses unknown settings in the same way.
+A second file would be lost from every copy. So the field's name states the version, which makes the message a hint and no more. This release looks at the version first.

@@ -1,6 +1,7 @@
 package io.freshet.runtime.config;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -43,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * @param moves see {@link Membership}
  * @param restores see {@link Membership}
  * @param clusterVersion see {@link Membership}
- * @param appliedMachines see {@link Membership}
+ * @param appliedMachines see {@link Membership}. Its name in the file is all that 0.4.0 prints when it refuses that.
  */
 public record ClusterConfig(
         int version,
@@ -57,7 +58,9 @@ public record ClusterConfig(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long moves,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long restores,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer clusterVersion,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Blueprint.Pool> appliedMachines) {
+
+        @JsonInclude(JsonInclude.Include.NON_NULL) @JsonProperty("applied machines, since version 6") @Nullable
+        List<Blueprint.Pool> appliedMachines) {
     /** The format that this build reads and writes. */
     public static final int VERSION = 1;
 
@@ -117,6 +120,11 @@ public record ClusterConfig(
             }
             return config;
         } catch (IOException e) {
+            if (e instanceof UnrecognizedPropertyException) {
+                // It may be a later version's field.
+                SpokenVersion.require(
+                        json().readTree(content).path("cluster_version").asInt(Versions.FIRST), Versions.OF_THIS_BUILD);
+            }
             throw new IOException(
                     file + " is not a valid cluster file: " + problem(e).replaceAll("\\s+", " "), e);
         }

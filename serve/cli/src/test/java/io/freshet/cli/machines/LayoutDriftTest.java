@@ -1,6 +1,7 @@
 package io.freshet.cli.machines;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.cli.command.RootCommand;
 import io.freshet.runtime.config.Blueprint;
@@ -11,6 +12,7 @@ import io.freshet.runtime.config.Role;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -91,6 +93,16 @@ class LayoutDriftTest {
 
         assertThat(Placer.change(drained.layout(), drained).drain()).isEmpty();
         assertThat(Placer.change(Placer.layoutOf(drained), drained).drain()).isEmpty();
+    }
+
+    @Test
+    void aFileWithALaterVersionsFieldIsRefusedForItsVersion() throws IOException {
+        int later = first.spokenVersion() + 1;
+        Path file = dir.resolve(ClusterConfig.FILE_NAME);
+        first.atVersion(later).save(file);
+        Files.writeString(file, Files.readString(file).replaceFirst("\\{", "{\"novelty\": 1,"));
+
+        assertThatThrownBy(() -> ClusterConfig.load(file)).hasMessageContaining("is at version " + later);
     }
 
     @Test
