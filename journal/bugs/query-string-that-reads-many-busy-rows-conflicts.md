@@ -11,3 +11,5 @@ Script: `promise/query-string-that-reads-a-view-and-many-busy-rows-conflicts`. F
 **Test.** `MixedReadsSimulationTest.aQueryStringReadsAViewAndThenManyBusyRows`.
 
 **Cost.** That try scans the table, and its writers wait meanwhile. A string that so reads more than three busy tables can still run out of tries.
+
+The first script and test passed without the fix. One statement changed all their rows, so holding one row held them all.

@@ -36,3 +36,7 @@ Whatever needs the earlier answers to hold still gives `40001`: a write to that 
 **Test.** `MixedReadsSimulationTest.aBlockWhoseAnswersHaveChangedReadsOnlyRowsThatHaveNot`.
 
 **Cost.** One more round trip for each source that such a block reads, and about four for each read after a change. One that goes on to write gets its conflict later.
+
+A model testing that fix found two things that the log doesn't show. A changed row could raise an error before the log was searched (`wrong/repeatable-block-gets-an-error-from-a-later-row`),
+and a table or column could have been made again (`wrong/repeatable-block-reads-a-table-that-was-made-again`). The conflict now stands unless the read succeeds and the catalog is unchanged.
+Neither was released. **Test.** `suchABlockSeesNeitherErrorsOfLaterRowsNorLaterTables`.

@@ -68,6 +68,9 @@ To hold young commits back after an outage, so that old ones go first, was rejec
 
 **Cost.** After an outage of a busy source, many writes that waited over 1.75 s get `57P03`, where they went through.
 
+A model testing that fix paused the later write's gateway too (`lost/write-behind-a-proxy-lands-late-after-two-gateways-were-paused`). I had dated both commits by when their clients were last seen, which is only the earliest that they can have been sent.
+The one that goes ahead now counts from the latest: when its input arrived, which the kernel knows even for a paused process. **Test.** `norDoesOneWhoseSuccessorWasHeldUpToo`.
+
 ## After a restart of the source
 
 Script: `lost/write-behind-a-proxy-lands-late-after-its-source-restarted`. Found by the developer, by reading.

@@ -430,7 +430,7 @@ public record ViewDef(
     }
 
     /** Whether one statement wrote both, so that one is the other planned again. */
-    boolean isWrittenAs(ViewDef other) {
+    public boolean isWrittenAs(ViewDef other) {
         return sql.equals(other.sql) && Objects.equals(writtenAt, other.writtenAt);
     }
 

@@ -14,6 +14,7 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.CatalogDelta;
 import io.freshet.plan.Restoration;
+import io.freshet.plan.ViewDef;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -67,15 +68,33 @@ final class CatalogDesk {
     }
 
     /**
-     * A replacement that commits beside anything else must never be given up, or shown later than the rest. Before version 6 nothing is
-     * filled ahead, so the users of a plain view or function still follow it once they are filled. Gateways renew any that are given up.
+     * Before version 6 nothing is filled ahead, so the users of a plain view or function follow it once they are filled. Gateways renew any
+     * that are given up, which takes a query that the catalog has.
      */
-    private static CatalogWrites.Change whole(CatalogWrites.Change change) {
-        List<CatalogChange> changes = new ArrayList<>(change.changes());
-        List<CatalogChange> binding = changes.stream()
-                .filter(each -> ClusterVersion.spoken() >= 6 || !(each instanceof CatalogChange.DefineInlined))
+    private boolean mayFollowLater(List<CatalogChange> changes) {
+        List<CatalogChange> rest = changes.stream()
+                .filter(each -> !(each instanceof CatalogChange.DefineInlined))
                 .toList();
-        if (!CatalogChange.onlyReplace(binding)
+        return ClusterVersion.spoken() < 6
+                && CatalogChange.onlyReplace(rest)
+                && rest.stream()
+                        .allMatch(each ->
+                                !(each instanceof CatalogChange.ReplaceView(ViewDef view)) || onlyFollows(view));
+    }
+
+    private boolean onlyFollows(ViewDef view) {
+        return state.catalog()
+                .viewOfRelation(view.relation())
+                .filter(present -> present.isWrittenAs(view)
+                        && !view.words().editions().containsAll(present.words().editions()))
+                .isPresent();
+    }
+
+    /** A replacement that commits beside anything else must never be given up, or shown later than the rest. */
+    private CatalogWrites.Change whole(CatalogWrites.Change change) {
+        List<CatalogChange> changes = new ArrayList<>(change.changes());
+        if (!CatalogChange.onlyReplace(changes)
+                && !mayFollowLater(changes)
                 && changes.stream().anyMatch(CatalogChange.ReplaceView.class::isInstance)) {
             changes.add(new CatalogChange.SwitchAtOnce());
         }

@@ -155,14 +155,14 @@ public final class LeaderSessions {
 
         @Override
         public Permit admit(Stamp stamp, Runnable retry) {
-            Long seenNanos = stamp.seenNanos();
-            if (seenNanos != null && order.hasOvertaken(seenNanos)) {
+            Stamp.Delay delay = stamp.delay();
+            if (delay != null && order.hasOvertaken(delay.seenNanos())) {
                 return Permit.REFUSED;
             }
             if (!lease.isHeld()) {
                 return lease.await(retry) ? Permit.PENDING : Permit.REFUSED;
             }
-            order.noteCommit(seenNanos == null ? env.nanoTime() : seenNanos);
+            order.noteCommit(env.nanoTime() - (delay == null ? 0 : delay.leastAgeNanos()));
             return Permit.GRANTED;
         }
 

@@ -240,14 +240,16 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
         }
     }
 
-    /** A reading that was slow to come makes it earlier, which is safe. */
-    private @Nullable Long seenIfHeldUp(WriteRequest<Q, R> request) {
+    /** A reading that was slow to come makes the client seem gone for longer, which is safe. */
+    private Stamp.@Nullable Delay delayOf(WriteRequest<Q, R> request) {
         Requester client = request.requester;
         return client != null
                         && reading != null
                         && ClusterVersion.spoken() >= 6
                         && silences.hasHeldUp(client, env.nanoTime())
-                ? reading.leaderNanos() - (reading.receivedNanos() - client.seenNanos())
+                ? new Stamp.Delay(
+                        reading.leaderNanos() - (reading.receivedNanos() - client.seenNanos()),
+                        env.nanoTime() - client.arrivedNanos())
                 : null;
     }
 
@@ -273,7 +275,7 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
         }
         request.sent = true;
         request.noteSentTo(tenures.current());
-        link.send(request.message(new Stamp(request.id, unanswered.firstLongKey(), attempt, seenIfHeldUp(request))));
+        link.send(request.message(new Stamp(request.id, unanswered.firstLongKey(), attempt, delayOf(request))));
     }
 
     /** The inquiry goes at once, however full the link, so that it is ahead of every later renewal. */

@@ -8,16 +8,24 @@ import org.jspecify.annotations.Nullable;
  * Names one of a writer's requests, and says what its arrival means.
  *
  * @param answeredBelow the writer will never again ask about a request with a lower id
- * @param seenNanos if a fault has held the commit up, when its client was last seen, by the leader's clock
+ * @param delay null unless a fault has held the commit up
  */
 public record Stamp(
         long id,
         long answeredBelow,
         Attempt attempt,
-        @Since(6) @Nullable Long seenNanos) {
+        @Since(6) @Nullable Delay delay) {
     public Stamp(long id, long answeredBelow, Attempt attempt) {
         this(id, answeredBelow, attempt, null);
     }
+
+    /**
+     * Between which times a client sent a commit.
+     *
+     * @param seenNanos when the client was last seen, by the leader's clock
+     * @param leastAgeNanos for how long the gateway's machine has had all of it
+     */
+    public record Delay(long seenNanos, long leastAgeNanos) {}
 
     /** Why a request was sent. */
     public enum Attempt {

@@ -22,6 +22,6 @@ class SilencesTest {
         }
         silences.end(now);
 
-        assertThat(silences.hasHeldUp(new Requester(0, now), now)).isEqualTo(counts);
+        assertThat(silences.hasHeldUp(new Requester(0, 0, now), now)).isEqualTo(counts);
     }
 }

@@ -5,6 +5,8 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
+import io.netty.util.AttributeKey;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /** Moves clients' channels between loops, and deals with those that may be moving. */
@@ -12,7 +14,18 @@ public final class Channels {
     /** Linux's number for the state of a connection that neither end has closed. */
     private static final int TCP_ESTABLISHED = 1;
 
+    /** Where a channel with no kernel behind it may put its {@link #inputAgeNanos}. */
+    public static final AttributeKey<Long> INPUT_AGE = AttributeKey.valueOf("input-age");
+
     private Channels() {}
+
+    /** For how long at least this machine has had the latest input. */
+    public static long inputAgeNanos(Channel channel) {
+        if (channel.isOpen() && channel instanceof EpollSocketChannel socket) {
+            return TimeUnit.MILLISECONDS.toNanos(socket.tcpInfo().lastDataRecv());
+        }
+        return Objects.requireNonNullElse(channel.attr(INPUT_AGE).get(), 0L);
+    }
 
     /** Whether the far end is open and has acknowledged all that it was sent. Without epoll, only whether this end is open. */
     public static boolean hasAcknowledgedAll(Channel channel) {

@@ -206,11 +206,12 @@ final class InputReader {
         if (source == null || mixed == null || !scope.mayOutdate(source)) {
             return readAtPrimary(enough);
         }
-        Long start = mixed.starts.get(source);
+        MixedReads.Start start = mixed.starts.get(source);
         if (start == null) {
+            long version = cluster.catalog().version();
             return head(source)
                     .thenCompose(head -> readAtPrimary(enough).thenApply(rows -> {
-                        mixed.starts.put(source, head.position(source));
+                        mixed.starts.put(source, new MixedReads.Start(head.position(source), version));
                         return rows;
                     }));
         }
@@ -222,14 +223,23 @@ final class InputReader {
     }
 
     /** A transaction that will go on to write is better off with its conflict than with a wait for the replicas. */
-    private CompletableFuture<Map<Input, List<RowBatch>>> readUnchanged(long enough, long start, Throwable conflict) {
+    private CompletableFuture<Map<Input, List<RowBatch>>> readUnchanged(
+            long enough, MixedReads.Start start, Throwable conflict) {
+        if (cluster.catalog().version() != start.catalogVersion()) {
+            return CompletableFuture.failedFuture(conflict);
+        }
         return ReplicaScan.isPrompt(cluster, job, tables.getFirst().scan().table())
                 .thenCompose(isPrompt -> isPrompt
                         ? readAtPrimary(enough, scope::readOutdated)
                         : CompletableFuture.failedFuture(conflict))
                 .thenCompose(rows -> agreement
-                        .requireUnchangedSince(tables.stream().map(this::readOf).toList(), start)
-                        .thenApply(_ -> rows));
+                        .requireUnchangedSince(tables.stream().map(this::readOf).toList(), start.position())
+                        .thenApply(_ -> rows))
+                // An error may come from a row that has changed.
+                .exceptionallyCompose(_ -> {
+                    job.checkpoint();
+                    return CompletableFuture.failedFuture(conflict);
+                });
     }
 
     /** Insisting keeps rows still only once they have been read, and a write's keys are not known before its query has run. */

@@ -40,12 +40,15 @@ public final class MixedReads implements AutoCloseable {
     private final Map<String, TableRead> latest = new TreeMap<>();
 
     /** By source, where it stood before the first read that only its primary answered. */
-    final Map<String, Long> starts = new TreeMap<>();
+    final Map<String, Start> starts = new TreeMap<>();
 
     private boolean hasUnrepeatable;
 
     private final Claim memory = new Claim();
     private long bytes;
+
+    /** DDL leaves no trace in a source's log, so the catalog's version counts too. */
+    record Start(long position, long catalogVersion) {}
 
     /** Starts with no reads. {@code checkReplicaReads} runs {@link ReplicaReads#check} for a source. */
     public MixedReads(

@@ -4,6 +4,7 @@ import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.async.Signal;
 import io.freshet.gateway.limit.Claim;
+import io.freshet.gateway.net.Channels;
 import io.freshet.gateway.wire.Frontend;
 import io.freshet.gateway.wire.FrontendDecoder;
 import io.netty.channel.Channel;
@@ -32,12 +33,14 @@ final class Inbox {
     private long bytes;
     private int syncs;
     private long bytesEver;
+    private long arrivedNanos;
     private boolean hasResumed;
 
     Inbox(Channel channel, long seenNanos) {
         this.channel = channel;
         this.decoder = channel.pipeline().get(FrontendDecoder.class);
         this.lastSeen = new LastSeen(seenNanos);
+        this.arrivedNanos = seenNanos;
     }
 
     void add(Frontend.Request request) {
@@ -56,6 +59,13 @@ final class Inbox {
             lastSeen.noteResumption(now);
         }
         lastSeen.noteInput(bytesEver + decoder.bufferedBytes(), lookedNanos, now);
+        boolean wasHeldUp = now - lookedNanos > 2 * Pauses.PERIOD.toNanos();
+        arrivedNanos = now - (wasHeldUp ? Channels.inputAgeNanos(channel) : 0);
+    }
+
+    /** All that has been read had arrived by then. */
+    long arrivedNanos() {
+        return arrivedNanos;
     }
 
     /** The client had not gone before this. */

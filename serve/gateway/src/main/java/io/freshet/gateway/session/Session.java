@@ -116,7 +116,7 @@ final class Session {
     }
 
     private Requester requester() {
-        return new Requester(inbox.seenNanos(), transactions.begunNanos());
+        return new Requester(inbox.seenNanos(), inbox.arrivedNanos(), transactions.begunNanos());
     }
 
     /** Starts the job that a cancel request or the session's end stops, until it is {@linkplain #finish finished}. */

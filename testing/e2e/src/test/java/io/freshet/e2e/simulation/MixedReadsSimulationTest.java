@@ -151,11 +151,23 @@ class MixedReadsSimulationTest {
     }
 
     @Test
+    void suchABlockSeesNeitherErrorsOfLaterRowsNorLaterTables() {
+        succeed(ALONE + "1; SAVEPOINT s");
+        change("UPDATE a.kept SET v = 1");
+        conflict("SELECT FROM a.kept WHERE 1 / (1 - v) > 0");
+        succeed("ROLLBACK TO s");
+        change("DROP TABLE a.notes; CREATE TABLE a.notes (n int PRIMARY KEY)");
+        conflict("TABLE a.notes");
+    }
+
+    @Test
     void aQueryStringReadsAViewAndThenManyBusyRows() {
-        succeed("ROLLBACK; INSERT INTO a.kept SELECT generate_series(3, 40), 0");
-        repeatSlowly(other, "UPDATE a.kept SET v = v + 1");
+        succeed("ROLLBACK; INSERT INTO a.kept SELECT generate_series(3, 24), 0");
+        for (int id = 1; id <= 24; id++) {
+            repeatSlowly(SqlClient.patient(scenario.sim, gateways, "gateway-2"), BUMP + id);
+        }
         String reads =
-                IntStream.rangeClosed(1, 40).mapToObj(id -> ALONE + id + "; ").collect(Collectors.joining());
+                IntStream.rangeClosed(1, 24).mapToObj(id -> ALONE + id + "; ").collect(Collectors.joining());
 
         succeed("BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE ones; " + NAP + reads
                 + "INSERT INTO a.notes VALUES (1); COMMIT");

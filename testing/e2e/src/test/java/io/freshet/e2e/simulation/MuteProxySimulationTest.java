@@ -90,6 +90,18 @@ class MuteProxySimulationTest {
     }
 
     @Test
+    void norDoesOneWhoseSuccessorWasHeldUpToo() {
+        succeed(proxy, OLD);
+        sim.node("gateway-1").pause();
+        holdUp(true, OLD);
+        sim.after(ofMillis(500), sim.node("gateway-1")::resume);
+        succeed(one, "UPDATE a.kept SET v = 'new'");
+
+        assertThat(release().state()).isEqualTo("57P03");
+        assertThat(succeed(one, "SELECT v FROM a.kept")).isEqualTo("new");
+    }
+
+    @Test
     void writesOutlastAnOutageOfTheirSource() {
         List<String> voters = List.of("a-1", "a-2", "a-3");
         succeed(proxy, OLD);

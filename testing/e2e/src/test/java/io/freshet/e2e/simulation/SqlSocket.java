@@ -1,5 +1,6 @@
 package io.freshet.e2e.simulation;
 
+import io.freshet.gateway.net.Channels;
 import io.freshet.gateway.session.SqlServer;
 import io.freshet.runtime.Env;
 import io.netty.buffer.ByteBuf;
@@ -24,6 +25,7 @@ final class SqlSocket {
     private final ByteArrayOutputStream unread = new ByteArrayOutputStream();
     private @Nullable EmbeddedChannel channel;
     private boolean closedByClient;
+    private long arrivedNanos;
 
     SqlSocket(SqlServer server, Consumer<byte[]> receiver) {
         this.gateway = server.cluster().env();
@@ -33,6 +35,7 @@ final class SqlSocket {
 
     void send(byte[] bytes) {
         unread.writeBytes(bytes);
+        arrivedNanos = gateway.nanoTime();
         gateway.execute(this::poll);
     }
 
@@ -47,6 +50,7 @@ final class SqlSocket {
             server.serve(channel);
         }
         if (unread.size() > 0 && channel.isOpen()) {
+            channel.attr(Channels.INPUT_AGE).set(gateway.nanoTime() - arrivedNanos);
             channel.writeInbound(Unpooled.wrappedBuffer(unread.toByteArray()));
             unread.reset();
         }
