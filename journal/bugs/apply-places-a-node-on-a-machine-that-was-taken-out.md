@@ -15,3 +15,11 @@ That also passes on a new machine's roles, which other copies took for "any". Lo
 
 **What the fix broke.** A model testing it found that 0.4.0 calls a file with the new field invalid, before it looks at the version (`promise/earlier-release-calls-a-raised-cluster-file-invalid`). That release can't be changed, and refuses unknown settings in the same way.
 A second file would be lost from every copy. So the field's name states the version, which makes the message a hint and no more. This release looks at the version first.
+
+It found three more.
+
+| script in `promise/` | cause | fix |
+| --- | --- | --- |
+| `machine-taken-out-of-an-upgraded-cluster-comes-back` | A copy that had never heard of any machines took an empty one for its own edit, and now spread that. | The raise logs the machines, and a restore writes them. A copy from before the raise that lists an empty machine can still bring it back. |
+| `old-copy-drops-a-machine-that-got-a-voter-again` | `replace --host` logs no machines. | A copy keeps any machine that has a voter of a source or of the controller. |
+| `interrupted-apply-adds-a-shard`, which 0.4.0 has too | A shard that was to leave still counted while any of its voters could stay. | It counts only if all can. `LayoutDriftTest.aShardThatStandsInForAnotherRaisesNoNumber`. |

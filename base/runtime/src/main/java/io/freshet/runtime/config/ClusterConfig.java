@@ -262,10 +262,28 @@ public record ClusterConfig(
     /** This cluster as founded now. That is a third opinion, if its machines' clocks disagree when it first starts. */
     public ClusterConfig foundedNow() {
         return withSetting(ClusterSetting.HISTORY_FOUNDED.name(), Instant.now().getEpochSecond())
-                .withFirstShardMap();
+                .withFirstShardMap()
+                .withLayoutApplied();
     }
 
-    /** This cluster, which has yet to start, with the map that suits its nodes, and its layout taken as applied. */
+    /** This cluster, which has yet to start, with its layout's machines taken as applied. */
+    public ClusterConfig withLayoutApplied() {
+        return new ClusterConfig(
+                version,
+                secret,
+                allowFaults,
+                settings,
+                layout,
+                epoch,
+                nodes,
+                shards,
+                moves,
+                restores,
+                clusterVersion,
+                layout == null ? null : layout.machines());
+    }
+
+    /** This cluster, which has yet to start, with the map that suits its nodes. */
     public ClusterConfig withFirstShardMap() {
         return new ClusterConfig(
                 version,
@@ -279,7 +297,7 @@ public record ClusterConfig(
                 moves,
                 restores,
                 clusterVersion,
-                layout == null ? null : layout.machines());
+                appliedMachines);
     }
 
     /** A setting's value, or its default. */

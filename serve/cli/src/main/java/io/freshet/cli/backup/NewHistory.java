@@ -95,7 +95,7 @@ public final class NewHistory {
         List<NodeSpec> nodes = Placer.found(layout, List.of()).stream()
                 .filter(node -> node.role() != Role.GATEWAY)
                 .toList();
-        build(dir, configOf(nodes).withLayout(layout), config -> {
+        build(dir, configOf(nodes).withLayout(layout).withLayoutApplied(), config -> {
             ClusterFolder.create(dir).found(config);
             fillElsewhere(LocalCluster.open(dir), progress);
         });

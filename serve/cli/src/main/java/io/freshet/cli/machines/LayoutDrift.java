@@ -4,11 +4,14 @@ import io.freshet.runtime.config.Blueprint;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.Role;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -27,8 +30,8 @@ public final class LayoutDrift {
             return next;
         }
         List<Blueprint.Pool> machines = withNewMachines(withAppliedEdits(written.machines(), file, next), file, next);
-        NodeCounts before = staying(file, written.machines());
-        NodeCounts after = staying(next, machines);
+        NodeCounts before = NodeCounts.of(staying(file, written.machines()));
+        NodeCounts after = NodeCounts.of(staying(next, machines));
         return next.withLayout(new Blueprint(
                 machines,
                 written.sources(),
@@ -37,6 +40,14 @@ public final class LayoutDrift {
                 follow(written.workers(), before.workers(), after.workers()),
                 follow(written.gateways(), before.gateways(), after.gateways()),
                 written.port()));
+    }
+
+    /** The file's machines, if the cluster has logged none yet and no edit of them condemns a node. */
+    static Optional<List<Blueprint.Pool>> unloggedMachines(ClusterConfig file) {
+        return Optional.ofNullable(file.layout())
+                .map(Blueprint::machines)
+                .filter(machines -> file.appliedMachines() == null
+                        && staying(file, machines).equals(file.nodes()));
     }
 
     private static int follow(int written, int before, int after) {
@@ -58,6 +69,10 @@ public final class LayoutDrift {
         ours.values().stream()
                 .filter(host -> !host.equals(base.get(host.name())))
                 .forEach(host -> merged.put(host.name(), host));
+        // No layout can lack such a voter's machine, so the voter has moved there since.
+        next.nodes().stream()
+                .filter(node -> node.role().isVoter() && node.role() != Role.STORE && ours.containsKey(node.host()))
+                .forEach(node -> merged.computeIfAbsent(node.host(), ours::get));
         return Stream.of(written, applied)
                 .filter(pools -> byName(pools).equals(merged))
                 .findFirst()
@@ -96,14 +111,19 @@ public final class LayoutDrift {
         return Stream.concat(listed.stream(), added).toList();
     }
 
-    /** The sizes of the cluster without the nodes that an edit of the machines has condemned. */
-    private static NodeCounts staying(ClusterConfig config, List<Blueprint.Pool> machines) {
+    /** The nodes that no edit of the machines has condemned. A shard leaves whole. */
+    private static List<NodeSpec> staying(ClusterConfig config, List<Blueprint.Pool> machines) {
         Map<String, Host> hosts = byName(machines);
-        return NodeCounts.of(config.nodes().stream()
-                .filter(node -> {
-                    Host host = hosts.get(node.host());
-                    return host != null && host.takes(node.role());
-                })
-                .toList());
+        Predicate<NodeSpec> isCondemned = node -> {
+            Host host = hosts.get(node.host());
+            return host == null || !host.takes(node.role());
+        };
+        Set<String> leavingShards = config.active(Role.STORE).stream()
+                .filter(isCondemned)
+                .map(NodeSpec::group)
+                .collect(Collectors.toSet());
+        return config.nodes().stream()
+                .filter(node -> !isCondemned.test(node) && !leavingShards.contains(node.group()))
+                .toList();
     }
 }

@@ -68,7 +68,7 @@ class LayoutDriftTest {
                         .apply(Placer.change(layout("m[1-4]", 2, 6), first))
                         .nodes())
                 .withLayout(layout("m[1-4]", 2, 6));
-        ClusterConfig file = knowsWhatWasApplied ? wide.withFirstShardMap() : wide;
+        ClusterConfig file = knowsWhatWasApplied ? wide.withLayoutApplied() : wide;
         Blueprint wanted = layout("m[1-3]", 2, 8);
         Membership.Change change = Placer.change(wanted, file);
         Membership joined = file.membership().apply(Membership.Change.applying(wanted.machines(), change.join()));
@@ -84,6 +84,25 @@ class LayoutDriftTest {
                         .machines()))
                 .map(Host::name)
                 .containsExactly("m1", "m2", "m3", "m5");
+    }
+
+    @Test
+    void aShardThatStandsInForAnotherRaisesNoNumber() {
+        Blueprint.Pool kept = new Blueprint.Pool("m1", List.of(), List.of());
+        Blueprint wide = new Blueprint(
+                List.of(kept, new Blueprint.Pool("m2", List.of(), List.of(Role.STORE))),
+                List.of("a"),
+                2,
+                1,
+                2,
+                2,
+                6543);
+        Blueprint wanted = new Blueprint(List.of(kept), List.of("a"), 2, 1, 2, 2, 6543);
+        ClusterConfig edited = ClusterConfig.of(Placer.found(wide, List.of())).withLayout(wanted);
+        Membership joined = edited.membership()
+                .apply(Membership.Change.joining(Placer.change(wanted, edited).join()));
+
+        assertThat(LayoutDrift.follow(edited, joined).layout()).isEqualTo(wanted);
     }
 
     @Test
