@@ -12,7 +12,8 @@ from pathlib import Path
 
 from harness import Cluster, until, verdict
 
-cluster = Cluster("--sources", "orders", "--workers", "1", "--gateways", "3", memory_mb=4500)
+cluster = Cluster("--sources", "orders", "--workers", "1", memory_mb=4500)
+cluster.freshet("apply", "--gateways", "3")
 db = cluster.connect(2)
 db.execute(Path("examples/setup.sql").read_text())
 urls = [

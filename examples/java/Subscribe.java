@@ -3,6 +3,8 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -23,6 +25,8 @@ public class Subscribe {
     void main(String[] gateways) throws SQLException, InterruptedException {
         Properties options = new Properties();
         options.setProperty("loginTimeout", "5");
+        // Each subscriber has its own order, so that a lost gateway's spread over the rest.
+        Collections.shuffle(Arrays.asList(gateways).subList(1, gateways.length));
         for (int turn = 0; ; turn++) {
             try (Connection connection = DriverManager.getConnection(gateways[turn % gateways.length], options)) {
                 connection.setNetworkTimeout(Runnable::run, SILENCE_MILLIS);
