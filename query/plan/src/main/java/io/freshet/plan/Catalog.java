@@ -342,7 +342,8 @@ public final class Catalog {
                 .ifPresent(other -> {
                     throw new SqlException(
                             SqlState.DUPLICATE_TABLE,
-                            name.quoted() + " could not be told from " + other.quoted() + " over HTTP or in metrics");
+                            "relation " + other.quoted() + " already exists, and " + name.quoted()
+                                    + " could not be told from it over HTTP or in metrics");
                 });
     }
 
