@@ -78,6 +78,9 @@ public sealed interface CatalogEntry
         @Tag(31)
         @Since(6)
         FORMER_SOURCE,
+        @Tag(32)
+        @Since(6)
+        RENOUNCED,
         @Tag(40)
         FROZEN,
         @Tag(50)

@@ -19,6 +19,7 @@ public sealed interface Property extends CatalogEntry {
                 || this instanceof Comment
                 || this instanceof Setting
                 || this instanceof DefaultGrant
+                || this instanceof Renounced
                 || this instanceof Departed;
     }
 
@@ -85,6 +86,16 @@ public sealed interface Property extends CatalogEntry {
         @Override
         public boolean belongsIn(Catalog catalog) {
             return catalog.has(object) && catalog.has(scope) && catalog.has(grantee);
+        }
+    }
+
+    /** A privilege was revoked from the object's owner. On a role, it is the default for the relations that the role makes. */
+    @Tag(97)
+    @Since(6)
+    record Renounced(long object, Privilege privilege) implements Property {
+        @Override
+        public Key key() {
+            return new Key(Kind.RENOUNCED, object, privilege.name());
         }
     }
 

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What each role may do with a catalog's objects, by grant or as their owner. */
@@ -46,13 +47,25 @@ public final class Rights {
     /** Every role may use the schemas that no statement has made. */
     public boolean allows(long role, Privilege privilege, long object) {
         return catalog.roles().allows(role, privilege, object)
-                || owns(role, object)
+                || (owns(role, object) && !isRenounced(privilege, object))
                 || (privilege == Privilege.USAGE && !catalog.madeSchemas.containsKey(object));
     }
 
-    /** Whether a role has any privilege on a table or view. */
+    /** See {@link Property.Renounced}. */
+    public List<Privilege> renounced(long object) {
+        return Stream.of(Privilege.values())
+                .filter(privilege -> isRenounced(privilege, object))
+                .toList();
+    }
+
+    private boolean isRenounced(Privilege privilege, long object) {
+        return catalog.property(CatalogEntry.Kind.RENOUNCED, object, privilege.name()) != null;
+    }
+
+    /** Whether a role owns a table or view, or has any privilege on it. */
     public boolean mayUse(long role, long relation) {
-        return Privilege.ON_RELATIONS.stream().anyMatch(privilege -> allows(role, privilege, relation));
+        return owns(role, relation)
+                || Privilege.ON_RELATIONS.stream().anyMatch(privilege -> allows(role, privilege, relation));
     }
 
     /** A materialized view never stops reading its inputs, so it is shown only while its owner may read them. */

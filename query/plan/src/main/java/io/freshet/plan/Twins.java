@@ -123,14 +123,18 @@ public final class Twins {
                         indexesOf(from)
                                 .map(index -> new CatalogChange.CreateIndex(
                                         new IndexDef(index.id(), index.name(), to, index.keys()))),
-                        propertiesOf(from)
-                                .map(each -> new CatalogChange.SetProperty(
-                                        each instanceof Property.Comment comment
-                                                ? new Property.Comment(to, comment.column(), comment.text())
-                                                : new Property.Owner(to, ((Property.Owner) each).role()))),
+                        propertiesOf(from).map(each -> new CatalogChange.SetProperty(passed(each, to))),
                         granteesOf(from)
                                 .map(role -> privileges(role, to, role.grants().getOrDefault(from, List.of()), true)))
                 .flatMap(changes -> changes);
+    }
+
+    private static Property passed(Property property, long to) {
+        return switch (property) {
+            case Property.Comment comment -> new Property.Comment(to, comment.column(), comment.text());
+            case Property.Renounced renounced -> new Property.Renounced(to, renounced.privilege());
+            default -> new Property.Owner(to, ((Property.Owner) property).role());
+        };
     }
 
     /** They are worked out at the commit, so that they pass on what others have granted or revoked meanwhile. */

@@ -11,6 +11,7 @@ import io.freshet.plan.access.Need;
 import io.freshet.plan.access.Privilege;
 import io.freshet.plan.access.RoleChange;
 import io.freshet.plan.access.RoleDef;
+import io.freshet.plan.access.Roles;
 import io.freshet.plan.access.ScramVerifier;
 import io.freshet.sql.ast.Access;
 import io.freshet.sql.ast.Name;
@@ -27,7 +28,7 @@ final class AccessBinder {
     private final Context context;
     private final Catalog catalog;
     private final Names names;
-    private final List<CatalogChange> defaults = new ArrayList<>();
+    private final List<CatalogChange> properties = new ArrayList<>();
     private final List<RoleChange> changes = new ArrayList<>();
     private final List<String> notices = new ArrayList<>();
 
@@ -56,7 +57,7 @@ final class AccessBinder {
             case Access.Membership membership -> membership(membership);
         };
         List<CatalogChange> bound = Stream.concat(
-                        changes.stream().map(CatalogChange.ChangeRole::new), defaults.stream())
+                        changes.stream().map(CatalogChange.ChangeRole::new), properties.stream())
                 .toList();
         return new DefinitionBinder(context).define(tag, bound, notices);
     }
@@ -109,9 +110,26 @@ final class AccessBinder {
                         statement.schemas().stream().flatMap(this::relationsIn))
                 .toList();
         for (String role : statement.roles()) {
-            changes.add(new RoleChange.SetPrivileges(role(role), relations, statement.privileges(), statement.grant()));
+            setPrivileges(role(role), relations, statement.privileges(), statement.grant());
         }
         return statement.grant() ? "GRANT" : "REVOKE";
+    }
+
+    private void setPrivileges(long role, List<Long> objects, List<Privilege> privileges, boolean granted) {
+        changes.add(new RoleChange.SetPrivileges(role, objects, privileges, granted));
+        objects.stream()
+                .filter(object -> catalog.rights().ownerOf(object) == role)
+                .forEach(object -> setOwnPrivileges(role, object, privileges, granted));
+    }
+
+    /** An owner needs no grant, so the catalog keeps what it has lost. The first user can lose nothing. */
+    private void setOwnPrivileges(long owner, long object, List<Privilege> privileges, boolean granted) {
+        if (context.clusterVersion >= 6 && owner != Roles.FIRST_USER.id()) {
+            privileges.forEach(privilege ->
+                    properties.add(ObjectBinder.setOrUnset(new Property.Renounced(object, privilege), !granted)));
+        } else if (!granted && !catalog.roles().isSuperuser(owner)) {
+            throw SqlException.unsupported("REVOKE from an owner, before the cluster's version is raised,");
+        }
     }
 
     private String membership(Access.Membership statement) {
@@ -137,8 +155,7 @@ final class AccessBinder {
             }
         }
         for (String role : statement.roles()) {
-            changes.add(new RoleChange.SetPrivileges(
-                    role(role), Lists.map(objects, CatalogObject::id), statement.privileges(), statement.grant()));
+            setPrivileges(role(role), Lists.map(objects, CatalogObject::id), statement.privileges(), statement.grant());
         }
         return statement.grant() ? "GRANT" : "REVOKE";
     }
@@ -150,10 +167,13 @@ final class AccessBinder {
         statement.schemas().forEach(schema -> names.require(new Need(Privilege.CREATE, names.schema(schema))));
         for (long owner : Lists.map(statement.owners(), names::ownRole)) {
             for (long grantee : Lists.map(statement.roles(), this::role)) {
+                if (grantee == owner && statement.schemas().isEmpty()) {
+                    setOwnPrivileges(owner, owner, statement.privileges(), statement.grant());
+                }
                 for (long scope : scopes) {
                     statement
                             .privileges()
-                            .forEach(privilege -> defaults.add(ObjectBinder.setOrUnset(
+                            .forEach(privilege -> properties.add(ObjectBinder.setOrUnset(
                                     new Property.DefaultGrant(owner, scope, grantee, privilege), statement.grant())));
                 }
             }

@@ -164,6 +164,10 @@ final class Names {
                         making,
                         ownership(relation),
                         Lists.map(
+                                catalog.rights().renounced(role),
+                                privilege ->
+                                        new CatalogChange.SetProperty(new Property.Renounced(relation, privilege))),
+                        Lists.map(
                                 catalog.rights().defaultGrants(role, schema(schema), relation),
                                 CatalogChange.ChangeRole::new))
                 .<CatalogChange>flatMap(List::stream)

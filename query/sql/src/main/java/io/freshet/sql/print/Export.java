@@ -278,6 +278,16 @@ public final class Export {
                         + (setting.name().equals("search_path")
                                 ? setting.value().replaceAll("(?<=^|, )\"\"(?=,|$)", "''")
                                 : Identifiers.literal(setting.value())));
+            case Property.Renounced lost
+            when object.kind() == ObjectKind.ROLE ->
+                add("ALTER DEFAULT PRIVILEGES FOR " + target + " REVOKE " + lost.privilege() + " ON TABLES FROM "
+                        + role(object.id()));
+            // A new owner keeps what it had been granted.
+            case Property.Renounced lost
+            when !ownerOf(object).grants().getOrDefault(object.id(), List.of()).contains(lost.privilege()) ->
+                add("REVOKE " + lost.privilege() + " ON "
+                        + (object.kind() == ObjectKind.SCHEMA ? target : object.quoted()) + " FROM "
+                        + role(ownerOf(object).id()));
             case Property.DefaultGrant rule ->
                 add("ALTER DEFAULT PRIVILEGES FOR " + target
                         + catalog.object(rule.scope())
@@ -287,6 +297,10 @@ public final class Export {
                         + " GRANT " + rule.privilege() + " ON TABLES TO " + role(rule.grantee()));
             default -> {}
         }
+    }
+
+    private RoleDef ownerOf(CatalogObject object) {
+        return catalog.roles().find(catalog.rights().ownerOf(object.id())).orElseThrow();
     }
 
     private String role(long id) {

@@ -9,6 +9,7 @@ import io.freshet.plan.access.Privilege;
 import io.freshet.plan.access.RoleDef;
 import io.freshet.sql.rel.Lists;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,12 +42,18 @@ final class Grants {
 
     /** Null if nothing has been granted. */
     static @Nullable List<Datum> ofRelation(Image image, Relation relation) {
-        return listed(image, 'r', image.ownerOid(relation.id()), on(image, relation.id()));
+        return listed(image, 'r', relation.id(), on(image, relation.id()));
     }
 
     /** With the owner's privileges, even if nothing has been granted. */
     static Stream<GrantType.Granted> allOn(Image image, Relation relation) {
-        return items(image, 'r', image.ownerOid(relation.id()), on(image, relation.id())).stream()
+        return items(
+                        image,
+                        'r',
+                        image.ownerOid(relation.id()),
+                        image.catalog.rights().renounced(relation.id()),
+                        on(image, relation.id()))
+                .stream()
                 .flatMap(GrantType::explode);
     }
 
@@ -59,11 +66,11 @@ final class Grants {
         if (!image.catalog.isMade(id)) {
             granted.merge(0L, Set.of("USAGE"), Grants::union);
         }
-        return listed(image, 'n', image.ownerOid(id), granted);
+        return listed(image, 'n', id, granted);
     }
 
     static @Nullable List<Datum> ofDatabase(Image image) {
-        return listed(image, 'd', Oids.FIRST_USER, on(image, CatalogObject.DATABASE.id()));
+        return listed(image, 'd', CatalogObject.DATABASE.id(), on(image, CatalogObject.DATABASE.id()));
     }
 
     /** What {@code acldefault} gives. */
@@ -71,7 +78,7 @@ final class Grants {
         if (!OF_OWNERS.containsKey(kind)) {
             throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "unrecognized object type abbreviation: " + kind);
         }
-        return items(image, kind, owner, Map.of());
+        return items(image, kind, owner, List.of(), Map.of());
     }
 
     /** The privileges of each grantee, by its OID. */
@@ -95,14 +102,20 @@ final class Grants {
         return grantee == 0 || image.roles().containsKey(grantee);
     }
 
-    private static @Nullable List<Datum> listed(Image image, char kind, long owner, Map<Long, Set<String>> granted) {
-        return granted.isEmpty() ? null : items(image, kind, owner, granted);
+    private static @Nullable List<Datum> listed(Image image, char kind, long object, Map<Long, Set<String>> granted) {
+        List<Privilege> renounced = image.catalog.rights().renounced(object);
+        return granted.isEmpty() && renounced.isEmpty()
+                ? null
+                : items(image, kind, image.ownerOid(object), renounced, granted);
     }
 
-    static List<Datum> items(Image image, char kind, long owner, Map<Long, Set<String>> granted) {
+    static List<Datum> items(
+            Image image, char kind, long owner, List<Privilege> renounced, Map<Long, Set<String>> granted) {
         Map<Long, Set<String>> all = new LinkedHashMap<>();
         all.put(0L, Set.copyOf(GrantType.privileges(OF_EVERYONE.getOrDefault(kind, ""))));
-        all.put(owner, Set.copyOf(GrantType.privileges(OF_OWNERS.getOrDefault(kind, ""))));
+        Set<String> own = new HashSet<>(GrantType.privileges(OF_OWNERS.getOrDefault(kind, "")));
+        renounced.forEach(privilege -> own.remove(privilege.name()));
+        all.put(owner, own);
         all.values().removeIf(Set::isEmpty);
         granted.forEach((grantee, privileges) -> all.merge(grantee, privileges, Grants::union));
         return all.entrySet().stream()

@@ -35,11 +35,11 @@ final class Privileges {
         }
 
         boolean isAllowedOn(long object) {
-            return catalog().rights().owns(role, object)
-                    || (!toGrant
-                            && Stream.of(Privilege.values())
-                                    .anyMatch(known -> known.name().equals(privilege)
-                                            && catalog().rights().allows(role, known, object)));
+            return Stream.of(Privilege.values())
+                    .filter(known -> !toGrant && known.name().equals(privilege))
+                    .findFirst()
+                    .map(known -> catalog().rights().allows(role, known, object))
+                    .orElseGet(() -> catalog().rights().owns(role, object));
         }
 
         /** For what everyone may do, and only a superuser could grant. */

@@ -4,7 +4,9 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.plan.CatalogObject;
 import io.freshet.plan.Property;
+import io.freshet.plan.access.Privilege;
 import io.freshet.plan.access.RoleDef;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -117,11 +119,26 @@ final class RoleListings {
                                 Grants::union);
             }
         });
+        Map<List<Long>, List<Privilege>> renounced = new HashMap<>();
+        image.roles().forEach((oid, role) -> {
+            List<Privilege> lost = image.catalog.rights().renounced(role.id());
+            if (!lost.isEmpty()) {
+                renounced.put(List.of(oid, 0L), lost);
+                rules.putIfAbsent(List.of(oid, 0L), Map.of());
+            }
+        });
         rules.forEach((key, granted) -> sheet.row()
                 .set("oid", Oids.of(key.toString()))
                 .set("defaclrole", key.getFirst())
                 .set("defaclnamespace", key.getLast())
                 .set("defaclobjtype", 'r')
-                .set("defaclacl", Grants.items(image, key.getLast() == 0 ? 'r' : 'c', key.getFirst(), granted)));
+                .set(
+                        "defaclacl",
+                        Grants.items(
+                                image,
+                                key.getLast() == 0 ? 'r' : 'c',
+                                key.getFirst(),
+                                renounced.getOrDefault(key, List.of()),
+                                granted)));
     }
 }

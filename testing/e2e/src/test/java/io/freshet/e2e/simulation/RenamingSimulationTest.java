@@ -367,6 +367,7 @@ class RenamingSimulationTest {
     @CsvSource(delimiter = '|', textBlock = """
         top  | CREATE OR REPLACE VIEW plain AS TABLE joined | CREATE OR REPLACE VIEW top AS TABLE joined
         next | DROP MATERIALIZED VIEW next; CREATE MATERIALIZED VIEW next AS TABLE joined | ALTER TABLE next RENAME TO old; ALTER TABLE joined RENAME TO next
+        next | CREATE TABLE a.more (n int PRIMARY KEY); CREATE OR REPLACE MATERIALIZED VIEW next AS TABLE joined UNION TABLE a.more | ALTER TABLE next RENAME TO old; ALTER TABLE joined RENAME TO next
         next | DROP MATERIALIZED VIEW next | CREATE MATERIALIZED VIEW next AS TABLE joined
         """)
     void aSecondChangeDoesNotEndTheWaitForAViewThatStandsStill(String name, String first, String second) {

@@ -28,6 +28,28 @@ class RightsSimulationTest {
 
     @ParameterizedTest
     @ValueSource(
+            strings = {
+                "%s; REVOKE DELETE ON a.log FROM ana",
+                "ALTER DEFAULT PRIVILEGES REVOKE DELETE ON TABLES FROM ana; %s"
+            })
+    void anOwnerCanLoseAPrivilegeAndGrantItselfThatAgain(String steps) {
+        succeed(admin, "GRANT CREATE ON SCHEMA a TO ana");
+        succeed(ana, steps.formatted("CREATE TABLE a.log (id int PRIMARY KEY)"));
+        succeed(ana, "INSERT INTO a.log VALUES (1)");
+
+        assertThat(ana.run("DELETE FROM a.log").state()).isEqualTo(DENIED);
+        assertThat(
+                        succeed(
+                                ana,
+                                "SELECT concat(has_table_privilege(oid, 'DELETE'), relacl) FROM pg_class WHERE relname = 'log'"))
+                .isEqualTo("f{ana=arwDxtm/ana}");
+        succeed(admin, "DELETE FROM a.log");
+        succeed(ana, "GRANT DELETE ON a.log TO ana");
+        succeed(ana, "DELETE FROM a.log");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
             strings = {"SELECT pg_typeof((SELECT note FROM a.pay))::text", "WITH unused AS (TABLE a.pay) SELECT 1"})
     void aPlanThatWasKeptForAnotherRoleIsCheckedAgain(String query) {
         succeed(admin, query);
