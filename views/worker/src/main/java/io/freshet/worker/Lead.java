@@ -381,7 +381,7 @@ final class Lead {
     /** Why the run is behind, given the replicas that its gate is stalled on, if any. */
     @Nullable
     String waitingFor(@Nullable String replicas) {
-        overrun.storesSeen(env.nanoTime(), publisher.hasRoom());
+        overrun.storesSeen(env.nanoTime(), !publisher.areStoresBehind());
         if (replicas != null || phase != Phase.READY) {
             overrun.excuse();
         }
@@ -393,7 +393,7 @@ final class Lead {
                     ? Watch.STORES_OVERRUN
                     : Watch.OVERRUN;
         }
-        return publisher.hasRoom() ? null : "the view stores, which are behind or out of reach";
+        return publisher.areStoresBehind() ? "the view stores, which are behind or out of reach" : null;
     }
 
     /** Why the run can never publish again, if so. */

@@ -23,8 +23,8 @@ final class Overrun {
 
     private boolean overrun;
 
-    /** For how much longer the stores have lately been full than not. */
-    private long storesFullNanos;
+    /** For how much longer the stores have lately been behind than not. */
+    private long storesBehindNanos;
 
     private long storesSeenNanos;
 
@@ -47,14 +47,14 @@ final class Overrun {
         excusedMicros = Long.MAX_VALUE;
     }
 
-    void storesSeen(long nowNanos, boolean haveRoom) {
+    void storesSeen(long nowNanos, boolean keepUp) {
         long passed = Math.clamp(nowNanos - storesSeenNanos, 0, BLAME_NANOS);
-        storesFullNanos = Math.clamp(storesFullNanos + (haveRoom ? -passed : passed), 0, BLAME_NANOS);
+        storesBehindNanos = Math.clamp(storesBehindNanos + (keepUp ? -passed : passed), 0, BLAME_NANOS);
         storesSeenNanos = nowNanos;
     }
 
     boolean isOfStores() {
-        return storesFullNanos > 0;
+        return storesBehindNanos > 0;
     }
 
     boolean holds(long nowNanos) {

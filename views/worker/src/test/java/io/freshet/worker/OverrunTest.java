@@ -48,7 +48,7 @@ class OverrunTest {
     }
 
     @Test
-    void theStoresAreToBlameWhileTheyAreFullMoreOftenThanNot() {
+    void theStoresAreToBlameWhileTheyAreBehindMoreOftenThanNot() {
         for (long second = 1; second <= 60; second++) {
             overrun.storesSeen(second * 1_000_000_000, second > 30 || second % 3 == 0);
             assertThat(overrun.isOfStores()).as("second %d", second).isEqualTo(second < 39);

@@ -1,5 +1,6 @@
 package io.freshet.e2e.simulation;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,10 +11,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Views that fit neither a node's memory nor its disk. The simulation fails if a node throws. */
 class FullScratchSimulationTest {
-    private final Scenario scenario = new Scenario(3, 1, config -> config.withSetting("storage.memory_bytes", 1 << 20));
+    private final Scenario scenario = new Scenario(
+            3, 0, config -> config.withSetting("storage.memory_bytes", 1 << 20).withSetting("placement.min_ranges", 1));
     private final Simulation sim = scenario.sim;
     private final SqlGateways sql = new SqlGateways(scenario);
     private final SqlClient client = SqlClient.patient(sim, sql, "gateway-1");
@@ -25,15 +29,19 @@ class FullScratchSimulationTest {
         run("CREATE MATERIALIZED VIEW neighbour AS SELECT count(*) FROM a.docs");
     }
 
-    @Test
-    void aViewSaysThatItsWorkersDisksAreFullAndFindsTheOneWithRoom() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aViewSaysThatItsWorkersDisksAreFullAndFindsTheOneWithRoom(int withRoom) {
         run("INSERT INTO a.docs SELECT generate_series(1, 2000)");
         List<SimDisk> disks = fillDisksOf(Role.WORKER);
         run("CREATE MATERIALIZED VIEW padded AS SELECT id, repeat('x', 2000) FROM a.docs");
         sim.runFor(ofSeconds(5));
-        assertThat(waitingFor("padded")).contains("disk is full");
+        for (int look = 0; look < 100; look++) {
+            sim.runFor(ofMillis(20));
+            assertThat(waitingFor("padded")).contains("disk is full");
+        }
 
-        disks.getLast().setScratchFull(false);
+        disks.get(withRoom).setScratchFull(false);
         sim.runFor(ofSeconds(40));
         assertThat(waitingFor("padded")).isNull();
         assertNeighbourSoonCounts(2000);

@@ -96,6 +96,11 @@ public final class Publisher {
         watchRoom();
     }
 
+    /** Whether they have no room, or a step that it is publishing has waited seconds for them. */
+    public boolean areStoresBehind() {
+        return shards.stream().anyMatch(ShardPublisher::isShardBehind);
+    }
+
     /** False while too much waits for the stores. Finish the step in hand, but start no other. */
     public boolean hasRoom() {
         return shards.stream().allMatch(ShardPublisher::hasRoom);

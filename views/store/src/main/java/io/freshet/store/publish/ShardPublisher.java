@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
 final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
     private static final Logger LOG = LoggerFactory.getLogger(ShardPublisher.class);
     private static final int RENEW_AFTER_TICKS = 40;
+    private static final int BEHIND_TICKS = 40;
 
     private final Env env;
     private final LongConsumer applyTimes;
@@ -139,6 +140,14 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
 
     boolean hasRoom() {
         return backlog.hasRoom() || rebuildReason != null || standings.views().isEmpty();
+    }
+
+    boolean isShardBehind() {
+        long now = policy.now();
+        return !hasRoom()
+                || (tenure != null
+                        && !backlog.hasFill()
+                        && now - backlog.aheadSince(standings.oldestVersion(), true, now) > BEHIND_TICKS);
     }
 
     long leapLimit(long from) {
