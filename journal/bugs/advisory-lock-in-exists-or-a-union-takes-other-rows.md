@@ -13,8 +13,11 @@
 
 **Failed attempts.** Refusing the `EXISTS` took away a documented form, and a refusal of the union missed its plan. The first version of this fix stopped at the filter that ties a subquery to its row's number, and four cases failed.
 
-**Test.** 19 more cases of `ActivityTest.aQueryTakesEachLockThatItsRowsCallForAndNoOther`, and `aRowThatWaitsForItsSubquerysLockIsGivenByTheOutcome`, which replaces the test of the refusal.
+A model testing the fix found two more. The rows' numbers kept the outer query's own lock from its limit (`wrong/advisory-locks-in-a-query-and-its-subquery-ignore-the-limit`), so `Hoisted` goes through those too.
+And the fix had taken an inner limit away, so a condition above could drop a row whose call was still to be made, and the next row never came (`wrong/filter-over-a-limit-with-advisory-locks-loses-rows`). A limit stays there now, and such a row's columns wait for its call.
 
-**Cost.** None for other queries.
+**Test.** 22 more cases of `ActivityTest.aQueryTakesEachLockThatItsRowsCallForAndNoOther`, and `aRowThatWaitsForItsSubquerysLockIsGivenByTheOutcome`, which replaces the test of the refusal.
+
+**Cost.** None for other queries. A correlated subquery may raise an error for an outer row whose lock then turns out to be taken.
 
 **Left.** Below a full join, a window, a `GROUP BY`, an uncorrelated `IN` or a limit of its own, a call is made whatever the outer limit, as it is in PostgreSQL's plans that hash or sort.

@@ -29,6 +29,9 @@ import java.util.stream.Stream;
  * take no lock, equal rows would take it once, and a condition under a LIMIT would take every row's.
  */
 final class ActingCalls {
+    /** The limit of rows that are cut already. Unlike none, it keeps a condition above from dropping a row before its call is made. */
+    static final long ALREADY_CUT = Integer.MAX_VALUE;
+
     private static final List<WindowCall> ROW_NUMBER = List.of(new WindowCall.Rank(WindowCall.Ranking.ROW_NUMBER));
 
     private final Resolver resolver = new Resolver();
@@ -132,8 +135,9 @@ final class ActingCalls {
         Plan first =
                 lazily(top.input(), top.partition(), top.order(), Exprs.int8(top.offset()), Exprs.int8(top.limit()));
         return first.equals(top.input())
-                ? top
-                : new Plan.TopK(first, top.partition(), top.order(), top.offset(), Plan.TopK.NO_LIMIT, top.numbered());
+                        || !knownPartOf(top.order(), Hoisted.of(top.input())).equals(top.order())
+                ? top.mapInputs(_ -> first)
+                : new Plan.TopK(first, top.partition(), top.order(), top.offset(), ALREADY_CUT, top.numbered());
     }
 
     /** The rows that pass a condition or may yet are put in order, and only those that the limit takes depend on it. */
@@ -145,7 +149,8 @@ final class ActingCalls {
         Plan input = hoisted.rows();
         Expr acting = hoisted.condition();
         List<Expr> outputs = hoisted.outputs();
-        List<Expr> keys = Stream.concat(partition.stream(), order.stream().map(SortKey::column))
+        List<SortKey> known = knownPartOf(order, hoisted);
+        List<Expr> keys = Stream.concat(partition.stream(), known.stream().map(SortKey::column))
                 .map(outputs::get)
                 .toList();
         if (!hoisted.waits(acting) || keys.stream().anyMatch(hoisted::waits)) {
@@ -153,7 +158,7 @@ final class ActingCalls {
         }
         int width = input.types().size();
         List<SortKey> ranking = new ArrayList<>();
-        order.forEach(key -> ranking.add(
+        known.forEach(key -> ranking.add(
                 new SortKey(width + partition.size() + ranking.size(), key.descending(), key.nullsFirst())));
         Plan ranked = new Plan.Window(
                 new Plan.Project(
@@ -161,13 +166,20 @@ final class ActingCalls {
                         Stream.concat(columnsOf(input).stream(), keys.stream()).toList()),
                 IntStream.range(width, width + partition.size()).boxed().toList(),
                 ranking,
-                ROW_NUMBER);
+                known.equals(order) ? ROW_NUMBER : List.of(new WindowCall.Rank(WindowCall.Ranking.RANK)));
         Expr place = resolver.operator(
                 "-",
                 columnOf(ranked, width + keys.size()),
                 new Expr.Coalesce(List.of(offset, Exprs.int8(0)), SqlType.INT8));
         return new Plan.Project(
                 new Plan.Filter(ranked, when(resolver.operator(">", place, limit), Exprs.FALSE, acting)), outputs);
+    }
+
+    /** The keys before the first that waits for a call. Rows that tie on them are all tried. */
+    private static List<SortKey> knownPartOf(List<SortKey> order, Hoisted rows) {
+        return order.stream()
+                .takeWhile(key -> !rows.waits(rows.outputs().get(key.column())))
+                .toList();
     }
 
     static boolean isOneRow(Plan plan) {

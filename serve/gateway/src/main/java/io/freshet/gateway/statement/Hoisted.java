@@ -75,7 +75,8 @@ record Hoisted(Plan rows, BitSet pending, Expr condition, List<Expr> outputs) {
             case Plan.Filter(Plan input, Expr predicate)
             when Exprs.readsOnly(predicate, keys::get) -> ofGroups(input, keys).filter(predicate);
             case Plan.TopK top
-            when givesWholePartitions(top) && keys.stream().allMatch(top.partition()::contains) -> of(top.input());
+            when givesWholePartitions(top) && keys.stream().allMatch(top.partition()::contains) ->
+                of(top.input()).standingIn(top.partition());
             case Plan.Aggregate aggregate
             when !keys.isEmpty() && keys.length() <= aggregate.keys().size() ->
                 of(aggregate.input()).aggregate(aggregate);
@@ -85,7 +86,10 @@ record Hoisted(Plan rows, BitSet pending, Expr condition, List<Expr> outputs) {
     }
 
     private static boolean givesWholePartitions(Plan.TopK top) {
-        return !top.partition().isEmpty() && top.offset() == 0 && top.limit() == Plan.TopK.NO_LIMIT && !top.numbered();
+        return !top.partition().isEmpty()
+                && top.offset() == 0
+                && top.limit() == ActingCalls.ALREADY_CUT
+                && !top.numbered();
     }
 
     private static boolean onlyTellsRowsApart(Plan.TopK top) {
@@ -169,6 +173,17 @@ record Hoisted(Plan rows, BitSet pending, Expr condition, List<Expr> outputs) {
                 pending,
                 Exprs.and(tests.stream().filter(this::waits).toList()),
                 outputs);
+    }
+
+    /** A row that fails the condition makes way for another of its partition, so only these columns are known until then. */
+    private Hoisted standingIn(List<Integer> partition) {
+        return new Hoisted(
+                rows,
+                pending,
+                condition,
+                IntStream.range(0, outputs.size())
+                        .mapToObj(i -> partition.contains(i) ? outputs.get(i) : once(condition, outputs.get(i)))
+                        .toList());
     }
 
     private Hoisted numbered(Plan.TopK original) {

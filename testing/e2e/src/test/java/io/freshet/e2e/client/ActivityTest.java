@@ -219,6 +219,9 @@ class ActivityTest {
             SELECT n FROM @ WHERE NOT EXISTS (SELECT FROM $ WHERE k = n AND pg_try_advisory_lock(#, k + 6)) LIMIT 1; 8
             SELECT n FROM @ WHERE n - 1 IN (SELECT k FROM $ WHERE k = n - 1 AND pg_try_advisory_lock(#, k)) LIMIT 1; 1
             SELECT n FROM @ WHERE pg_try_advisory_lock(#, n + 3) AND EXISTS (SELECT FROM $ WHERE k = n AND pg_try_advisory_lock(#, k)) LIMIT 1; 2 5
+            SELECT k FROM (SELECT k FROM $ WHERE pg_try_advisory_lock(#, 10 - k) ORDER BY k LIMIT 1) l WHERE k = 2; 8
+            SELECT k FROM @, LATERAL (SELECT k FROM $ WHERE k <= n AND pg_try_advisory_lock(#, 10 - k) ORDER BY k LIMIT 1) l WHERE k = 2 LIMIT 1; 8
+            SELECT k FROM @, LATERAL (SELECT k FROM $ WHERE k = n AND pg_try_advisory_lock(#, k) ORDER BY k LIMIT 1) l LIMIT 1; 2
             SELECT CASE WHEN n = 2 THEN EXISTS (SELECT FROM $ WHERE k = n AND pg_try_advisory_lock(#, k)) END FROM @; 2
             SELECT (SELECT count(*) FROM $ WHERE k = n AND pg_try_advisory_lock(#, k)) FROM @; 2 2 3 3
             SELECT (SELECT count(*) FROM $ WHERE k = n AND pg_try_advisory_lock(#, k)) FROM @ LIMIT 1; 2 2
