@@ -29,10 +29,10 @@ Now the privileges are checked first, `take()` comes last, and a first installat
 A superuser could extend another role's hold to a table on which that role has no `TRIGGER`. That function stayed the superuser's, and if it then passed to a third role, the table's commits went on without the hold.
 Reading for that showed worse: the trigger's condition calls a function of the first role's, as each writer.
 
-`INSTALL HOLD` now removes such a hold and installs its own role's, so there is again one owner. It does the same when it finds a trigger's function that has passed to another role.
-Moments go without the hold for as long as that takes. `HoldTest.aHoldThatItsOwnerCouldNotExtendIsReplacedAndThenMovesAsOne` shows both.
+`INSTALL HOLD` now takes such a hold over, so there is again one owner. It does the same when it finds a trigger's function that has passed to another role. That is one transaction, which makes the gate and every body anew.
+`HoldTest.aHoldThatItsOwnerCouldNotExtendIsTakenOverAndThenMovesAsOne` shows both. At first it removed the hold and installed another, so a busy table could leave none, as a model testing it found (`promise/failed-install-hold-removes-the-hold-that-worked`).
 
-An earlier try took such a function back instead. That made the other role's body run as the superuser, as a model testing it found (`security/installing-the-hold-gives-a-roles-function-to-a-superuser`).
+An earlier try took such a function back as it was. That made the other role's body run as the superuser, as a model testing it found (`security/installing-the-hold-gives-a-roles-function-to-a-superuser`).
 
 ## What is left
 

@@ -5,8 +5,10 @@ import io.freshet.plan.PostgresSourceDef;
 import io.freshet.runtime.config.ClusterConfig;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -135,7 +137,7 @@ public record Hold(PostgresSourceDef source, long owner) {
             ) objects(what, owner) WHERE oid = '%1$s.gate'::regclass AND owner <> relowner""";
 
     /**
-     * Whether the hold has, or would get, parts that can't belong to one role, and this role can put its own in its place. The gate's owner
+     * Whether the hold has, or would get, parts that can't belong to one role, and this role can take it over. The gate's owner
      * would run code as the writers of a table that it has no right to, and another owner's function may not reach the gate.
      */
     private static final String IS_SPLIT = """
@@ -145,7 +147,17 @@ public record Hold(PostgresSourceDef source, long owner) {
             WHERE relname = 'gate' AND nspname = '%1$s'
               AND own AND pg_has_role(nspowner, 'USAGE') AND has_database_privilege(current_database(), 'CREATE')
               AND (NOT its OR EXISTS (SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
-                                      WHERE pronamespace = n.oid AND NOT pg_has_role(proowner, relowner, 'USAGE')))""";
+                                      WHERE pronamespace = n.oid AND pg_has_role(proowner, 'USAGE') AND NOT pg_has_role(proowner, relowner, 'USAGE')))""";
+
+    /** The gate is made anew, since its owner could have made it a view of anything. */
+    private static final String TAKEOVERS = """
+            SELECT format('ALTER SCHEMA %%s OWNER TO CURRENT_USER', nspname) FROM pg_namespace WHERE nspname IN ('%1$s', '%2$s')
+            UNION ALL SELECT format('DROP %%s %1$s.gate CASCADE', CASE relkind WHEN 'v' THEN 'VIEW' ELSE 'TABLE' END)
+            FROM pg_class WHERE oid = '%1$s.gate'::regclass""";
+
+    private static final String TRIGGER_FUNCTIONS = """
+            SELECT proname, has_function_privilege('public', oid, 'EXECUTE') FROM pg_proc
+            WHERE pronamespace = '%s'::regnamespace AND pronargs = 0 AND proname ~ '^(%s|%s[0-9]+)$'""";
 
     private static final String FORBIDDEN = """
             SELECT oid::regclass FROM pg_class c WHERE oid = ANY (%s) AND NOT has_table_privilege(oid, 'TRIGGER')
@@ -214,7 +226,7 @@ public record Hold(PostgresSourceDef source, long owner) {
                     SqlState.INSUFFICIENT_PRIVILEGE.code());
         }
         if (!primary.all(IS_SPLIT.formatted(schema(), tables), _ -> true).isEmpty()) {
-            remove(primary);
+            takeOver(primary);
         }
         boolean isNew = !primary.one(PATIENCE + "; SELECT " + isInstalled(), row -> row.getBoolean(1));
         primary.execute("BEGIN; " + GATE.formatted(schema(), removal()));
@@ -241,6 +253,27 @@ public record Hold(PostgresSourceDef source, long owner) {
         primary.execute("BEGIN; " + TAKE.formatted(schema()));
         grantAndCommit(primary, tables);
         return makeLogged(primary);
+    }
+
+    /** Makes the hold this role's, in one transaction that locks no table. Every function gets its body anew, so no other role's code gains rights. */
+    private void takeOver(Session primary) throws SQLException, InterruptedException {
+        List<String> statements =
+                new ArrayList<>(primary.all(TAKEOVERS.formatted(schema(), openSchema()), row -> row.getString(1)));
+        List<String> functions = new ArrayList<>(List.of("remove(text)", "is_first()"));
+        statements.add(GATE.formatted(schema(), removal()));
+        if (primary.one("SELECT " + isInstalled(), row -> row.getBoolean(1))) {
+            statements.add(TAKE.formatted(schema()));
+            functions.add("take()");
+        }
+        for (Map.Entry<String, Boolean> function : primary.all(
+                TRIGGER_FUNCTIONS.formatted(schema(), SHARED_FUNCTION, OWN_FUNCTION),
+                row -> Map.entry(row.getString(1), row.getBoolean(2)))) {
+            statements.add(pass(function.getKey(), function.getValue()));
+            functions.add(function.getKey() + "()");
+        }
+        functions.forEach(
+                function -> statements.add("ALTER FUNCTION " + schema() + "." + function + " OWNER TO CURRENT_USER"));
+        persist(primary, String.join("; ", statements));
     }
 
     /** Each writer locks the sequence until it commits, so one long transaction on any table prevents this. */

@@ -153,7 +153,7 @@ class HoldTest {
     }
 
     @Test
-    void aHoldThatItsOwnerCouldNotExtendIsReplacedAndThenMovesAsOne() throws Exception {
+    void aHoldThatItsOwnerCouldNotExtendIsTakenOverAndThenMovesAsOne() throws Exception {
         Hold hold = holdFor("split_source");
         try (Session session = new Session(PostgresServer.shared().newDatabase(), _ -> {})) {
             session.execute("""
