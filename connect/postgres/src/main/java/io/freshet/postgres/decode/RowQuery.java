@@ -80,6 +80,7 @@ public record RowQuery(Session session, String from, long oid) {
 
     /**
      * The condition that a row of the table has one of these keys. The first row of its list gives the others their types.
+     * Like that list, a CASE turns a domain into its base type, which one over an enum needs. The planner then drops it.
      *
      * @param keys each as the texts of its columns
      */
@@ -108,7 +109,7 @@ public record RowQuery(Session session, String from, long oid) {
                                 .map(values -> values.collect(Collectors.joining(", ", "(", ")")))
                                 .collect(Collectors.joining(", ")),
                         IntStream.range(0, key.size())
-                                .mapToObj(i -> "t.%s %s k.column%d"
+                                .mapToObj(i -> "CASE WHEN true THEN t.%s END %s k.column%d"
                                         .formatted(
                                                 Session.identifier(key.get(i)),
                                                 Check.notNull(present.get(key.get(i)), "the column")
