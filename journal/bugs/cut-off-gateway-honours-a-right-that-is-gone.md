@@ -32,3 +32,6 @@ A model testing the fix sent `OWNER TO` again, and `REASSIGN OWNED` within a blo
 Another model's second try dropped the view that the first had made, which had no grants, and so it succeeded (`security/second-try-of-a-drop-succeeds-beside-a-cut-off-gateway`). So did `DROP SOURCE IF EXISTS`, which `Enforcement` did not list.
 The controller now remembers the names in each change that some gateway has yet to hear of, and a later change under one of them waits too. A new leader knows no names, so under it every drop, renaming or replacement waits until each gateway
 has been heard once. To do that always would fail the drop of a scratch table that no role ever could use. The same test has both cases.
+
+The next model dropped a view after its `REVOKE` had given `40003` (`security/drop-after-a-doubtful-revoke-succeeds-beside-a-cut-off-gateway`). The present catalog can't say what a role may use on a gateway that is behind.
+So until that has heard, a change to any object from before the last narrowing waits too.

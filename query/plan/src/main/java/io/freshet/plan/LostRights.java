@@ -32,6 +32,11 @@ public record LostRights(Catalog before, Catalog after) {
                         .collect(Collectors.toSet());
     }
 
+    /** Whether it does any of that to something which this earlier catalog has too. */
+    public boolean changesAnyOf(Catalog earlier) {
+        return changed().stream().anyMatch(earlier::has);
+    }
+
     private Stream<RoleDef> roles() {
         return before.roles().all().stream().filter(role -> role.id() != Roles.FIRST_USER.id());
     }

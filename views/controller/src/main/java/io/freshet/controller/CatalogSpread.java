@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Knows which version of the catalog each gateway has, so that DDL can be answered once they all plan with it. A gateway that is cut
@@ -53,6 +54,9 @@ final class CatalogSpread {
 
     private final long firstVersion;
 
+    /** The catalog from just before that version, while some gateway lacks it. There, any of its objects may have had grants. */
+    private @Nullable Catalog unnarrowed;
+
     CatalogSpread(Env env, Catalog catalog) {
         this.env = env;
         this.latest = catalog;
@@ -63,8 +67,10 @@ final class CatalogSpread {
     void onChanged(Catalog catalog) {
         LostRights lost = new LostRights(latest, catalog);
         narrowedNames.values().removeIf(version -> lacking(version).isEmpty());
-        if (lost.areAny() || mayRepeatAnUnheardOne(lost)) {
+        unnarrowed = lacking(narrowedAt).isEmpty() ? null : unnarrowed;
+        if (lost.areAny() || (unnarrowed != null && lost.changesAnyOf(unnarrowed)) || mayRepeatAnUnheardOne(lost)) {
             narrowedAt = catalog.version();
+            unnarrowed = latest;
             lost.changedNames().forEach(name -> narrowedNames.put(name, narrowedAt));
         }
         latest = catalog;

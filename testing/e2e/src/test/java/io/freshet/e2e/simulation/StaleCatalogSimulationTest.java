@@ -85,7 +85,7 @@ class StaleCatalogSimulationTest {
         assertThat(admin.run("""
                                 CREATE USER leaver; CREATE USER other; GRANT ALL ON a.t TO leaver;
                                 CREATE VIEW shown AS SELECT id FROM a.t; GRANT SELECT ON shown TO other;
-                                CREATE VIEW owned AS SELECT 1; ALTER VIEW owned OWNER TO other""").state()).isNull();
+                                CREATE VIEW older AS SELECT 1; CREATE VIEW owned AS SELECT 1; ALTER VIEW owned OWNER TO other""").state()).isNull();
         sim.network().cut((from, to) -> from.startsWith("controller-") && to.equals("gateway-2"));
 
         for (int tries = 0; tries < 2; tries++) {
@@ -96,6 +96,7 @@ class StaleCatalogSimulationTest {
         assertThat(admin.run("DROP SOURCE IF EXISTS gone").state()).isEqualTo("40003");
         assertThat(admin.run("ALTER TABLE a.t ADD COLUMN IF NOT EXISTS id int").state())
                 .isNull();
+        assertThat(admin.run("DROP VIEW older").state()).isEqualTo("40003");
         assertThat(admin.run("CREATE VIEW own AS SELECT 1").state()).isNull();
         assertThat(admin.run("DROP VIEW own").state()).isNull();
 
