@@ -17,9 +17,11 @@ and a leader that was elected during the next snapshot knew nothing of it.
 | Gateways ask the servers | Each would need connections to them, and the log's history. |
 | Also wait while no primary answers | Sessions that pass on the frontiers that they have seen could not read at all during an outage of PostgreSQL. |
 
+A model testing this promoted a standby just after a cut, while its lookout still waited on a lost connection (`wrong/min-frontier-misses-a-write-on-a-standby-that-was-cut-off`). If no primary answers, each silent server now gets a new login too.
+
 **Test.** `HistoryChecksTest`, and the assertions of `PostgresRestoresTest` and `PostgresWaitsTest`.
 
-**Cost.** Such a read takes a round of the capture nodes and four queries on each server. It waits while its gateway reaches no capture leader, and for up to 5 s when the primary has just fallen silent.
+**Cost.** Such a read takes a round of the capture nodes and four queries on each server. It waits while its gateway reaches no capture leader, and for up to 5 s when the primary has just fallen silent, and then for as long as a login takes to fail.
 During a snapshot of a server that has restarted, a read under any earlier position waits for its end. Nothing is checked before version 6.
 
 **Left.** A promoted server that Freshet [can't reach](../postgres-unfixable.md#a-promotion-that-freshet-cant-see).

@@ -38,7 +38,7 @@ final class HistoryChecks {
             Survey survey = servers.findPrimary();
             Standing standing = log.get();
             Provenance origin = Provenance.of(standing);
-            if (origin != null && (standing.stop() != null || !mayBeRestored(survey, origin))) {
+            if (survey != null && origin != null && (standing.stop() != null || !mayBeRestored(survey, origin))) {
                 long shared = mayBeRestored(survey, origin) ? 0 : shared(survey, origin);
                 ReusedPositions reused = shared < standing.head()
                         ? new ReusedPositions(shared, standing.head()).and(origin.reused())

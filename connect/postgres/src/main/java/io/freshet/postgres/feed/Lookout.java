@@ -23,6 +23,7 @@ final class Lookout {
 
     private static final Duration PERIOD = Duration.ofMillis(250);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration KNOCK = Duration.ofSeconds(1);
     /** A leader that has been replaced can open more sessions before it hears of that. */
     private static final Duration SWEEP_PERIOD = Duration.ofSeconds(10);
 
@@ -98,6 +99,15 @@ final class Lookout {
     /** Whether the last question got neither an answer nor a refusal. */
     boolean isSilent() {
         return silent;
+    }
+
+    /** Tries at once, on the caller's thread, since its own may be waiting for a connection that was lost. */
+    boolean takesLogins() {
+        try (Session _ = sessions.open(server, KNOCK)) {
+            return true;
+        } catch (SQLException e) {
+            return false;
+        }
     }
 
     /** Has the server asked at once. */

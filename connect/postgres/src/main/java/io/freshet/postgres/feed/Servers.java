@@ -15,9 +15,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The lookouts of all of a source's servers. Any thread may ask them. */
 final class Servers {
@@ -59,7 +61,11 @@ final class Servers {
         return since(ask(lookouts(), patience));
     }
 
-    /** Asks every server now. It waits for all that had not fallen silent, though not for long once a primary has answered. */
+    /**
+     * Asks every server now. It waits for all that had not fallen silent, though not for long once a primary has answered. It gives null if
+     * none has, and a silent one is back that its lookout has yet to hear.
+     */
+    @Nullable
     Survey findPrimary() throws InterruptedException {
         List<Lookout> awaited =
                 lookouts().stream().filter(lookout -> !lookout.isSilent()).toList();
@@ -69,6 +75,9 @@ final class Servers {
             while (!finished && since(askedAt).answering().stream().allMatch(Sighting::standby)) {
                 finished = lookout.await(askedAt, System.nanoTime() + BESIDE_A_PRIMARY.toNanos());
             }
+        }
+        if (since(askedAt).answering().stream().allMatch(Sighting::standby) && hasAnyComeBack(awaited)) {
+            return null;
         }
         return since(askedAt);
     }
@@ -109,6 +118,15 @@ final class Servers {
     long sharedBy(Sighting own, Sighting other) {
         Match last = matches.get(other.server());
         return last != null && last.runs().equals(runsOf(own, other)) ? last.upto() : 0;
+    }
+
+    private boolean hasAnyComeBack(List<Lookout> asked) {
+        return lookouts().stream()
+                .filter(lookout -> lookout.isSilent() || !asked.contains(lookout))
+                .map(lookout -> CompletableFuture.supplyAsync(lookout::takesLogins, Thread::startVirtualThread))
+                .toList()
+                .stream()
+                .anyMatch(CompletableFuture::join);
     }
 
     private static Set<Long> runsOf(Sighting one, Sighting other) {

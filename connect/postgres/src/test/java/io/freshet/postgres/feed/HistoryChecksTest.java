@@ -52,9 +52,13 @@ class HistoryChecksTest {
         }
     }
 
+    /** It asks again as a gateway does. The first answer counts. */
     private static ReusedPositions check(HistoryChecks checks) throws Exception {
         CompletableFuture<ReusedPositions> answer = new CompletableFuture<>();
-        checks.add(answer::complete);
+        for (int tries = 0; tries < 240 && !answer.isDone(); tries++) {
+            checks.add(answer::complete);
+            Thread.sleep(Duration.ofMillis(250));
+        }
         return answer.get(2, TimeUnit.MINUTES);
     }
 
@@ -77,7 +81,7 @@ class HistoryChecksTest {
                 return null;
             });
         }
-        Survey survey = servers.findPrimary();
+        Survey survey = servers.ask(Duration.ZERO);
         while (survey.answering().size() < all.length) {
             survey = servers.ask(Duration.ofSeconds(1));
         }

@@ -310,8 +310,12 @@ public final class Settings implements AutoCloseable {
         readOnlyByDefault = get(Setting.DEFAULT_READ_ONLY).equals("on");
         Frontier least = Frontier.parse(get(Setting.MIN_FRONTIER)).withoutLabels();
         if (!least.equals(minFrontier)) {
+            uncheckedSources = least.sources().stream()
+                    .filter(source -> uncheckedSources.contains(source)
+                            || !minFrontier.has(source)
+                            || minFrontier.position(source) != least.position(source))
+                    .toList();
             minFrontier = least;
-            uncheckedSources = List.copyOf(least.sources());
         }
     }
 
