@@ -36,4 +36,5 @@ An earlier try took such a function back as it was. That made the other role's b
 
 ## What is left
 
+The takeover stands if the statement then fails on a busy table. In the other order, the first owner would run code as the writers of the tables that it had reached.
 A gate of release 0.2.0 is a table, and keeps its grants until `REMOVE HOLD`.

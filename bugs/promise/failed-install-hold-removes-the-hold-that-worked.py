@@ -35,4 +35,5 @@ for busy in "later", "u":
     [hold] = db.execute("SELECT hold FROM freshet.sources").fetchone()
     print(busy, outcome)
     left.append((triggers, hold))
+    db.execute("ALTER SOURCE s REMOVE HOLD")
 verdict(left == [(2, True)] * 2, f"the two old tables' triggers, and the source's hold: {left}")
