@@ -386,6 +386,8 @@ final class CatalogEdit {
     private void drop(InlinedDef definition) {
         if (definition instanceof InlinedDef.PlainView) {
             formerNames.leave(definition.name(), false);
+        } else {
+            formerNames.leaveFunction(definition.name());
         }
         next.removeInlined(definition.id());
         changed.add(definition.id());
@@ -406,6 +408,7 @@ final class CatalogEdit {
             formerNames.divide(present.id());
         } else if (definition instanceof InlinedDef.Function function) {
             next.requireFree(function.name(), function.signature());
+            formerNames.takeFunction(function.id(), function.name());
         } else {
             next.requireFree(definition.name());
             formerNames.take(definition.id(), definition.name(), false);

@@ -5,6 +5,7 @@ import io.freshet.core.Frontier;
 import io.freshet.core.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Remembers which names views have had. A subscriber resumes by a name and a frontier, so a view that takes such a name must
@@ -30,10 +31,49 @@ final class FormerNames {
 
     /** @param isStored whether the view's store knows it by this name */
     void take(long view, QualifiedName name, boolean isStored) {
+        if (inEverySchema(name)
+                .filter(other -> !other.equals(name))
+                .map(QualifiedName::toString)
+                .anyMatch(other -> catalog.view(other).isPresent()
+                        || catalog.plainView(other).isPresent())) {
+            announce(view);
+        }
         if (wasLeft(name, false) || (!isStored && wasLeft(name, true))) {
             divide(view);
         } else if (wasLeft(name, true) && ClusterVersion.spoken() >= 6) {
             catalog.set(new Property.Passing(view, catalog.version()));
+        }
+    }
+
+    void leaveFunction(QualifiedName name) {
+        leave(ofFunction(name), false);
+    }
+
+    /** Call it before the function has the name. */
+    void takeFunction(long function, QualifiedName name) {
+        if (wasLeft(ofFunction(name), false)
+                || inEverySchema(name)
+                        .anyMatch(other -> !catalog.functions(other).isEmpty())) {
+            announce(function);
+        }
+    }
+
+    private static QualifiedName ofFunction(QualifiedName name) {
+        return new QualifiedName("()", name.name());
+    }
+
+    private Stream<QualifiedName> inEverySchema(QualifiedName name) {
+        return Stream.concat(
+                        Stream.of(Catalog.PUBLIC),
+                        catalog.madeSchemas.values().stream().map(SchemaDef::name))
+                .map(schema -> new QualifiedName(schema, name.name()));
+    }
+
+    /** A statement may now find this object where it found another. A subscriber's viewpoint tells the two apart by itself. */
+    private void announce(long object) {
+        if (ClusterVersion.spoken() >= 6) {
+            catalog.set(new Property.Passing(object, catalog.version()));
+            catalog.set(new Property.NamesVersion(catalog.version()));
         }
     }
 

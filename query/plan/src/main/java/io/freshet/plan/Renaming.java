@@ -68,6 +68,10 @@ final class Renaming {
 
     private void rename(CatalogObject object, QualifiedName name) {
         long id = object.id();
+        if (object.kind() == ObjectKind.FUNCTION) {
+            formerNames.leaveFunction(object.qualifiedName());
+            formerNames.takeFunction(id, name);
+        }
         next.inlined(id).ifPresent(inlined -> next.add(inlined.with(name, inlined.query())));
         next.indexes.computeIfPresent(id, (_, index) -> new IndexDef(id, name.name(), index.relation(), index.keys()));
         if (object.kind() == ObjectKind.MATERIALIZED_VIEW) {

@@ -13,6 +13,7 @@ import io.freshet.gateway.wire.Backend;
 import io.freshet.gateway.wire.Formats;
 import io.freshet.gateway.wire.RowEncoder;
 import io.freshet.plan.ColumnDef;
+import io.freshet.plan.Premise;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.ast.Command;
@@ -150,12 +151,14 @@ final class StatementRunner {
                         : run.get());
     }
 
-    /** DDL reads no rows, so it need not wait for a name that is passing. */
+    /** DDL reads no rows, so it need not wait for a name that is passing, unless it finds nothing to do and may be a second try. */
     private CompletableFuture<Done> awaitNames(Job job, Invocation invocation, Planned planned) {
         if (planned.prepared().statement() instanceof Bound.Modify) {
             return InlinedNames.confirm(session, job, planned);
         }
-        return invocation.statement().isDefinition()
+        boolean changesNothing = planned.prepared().statement() instanceof Bound.Define define
+                && define.changes().stream().allMatch(Premise.class::isInstance);
+        return invocation.statement().isDefinition() && !changesNothing
                 ? Futures.done()
                 : session.cluster.awaitNames(job, planned.prepared().lookups().premises());
     }

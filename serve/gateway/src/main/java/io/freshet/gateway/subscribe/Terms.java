@@ -131,6 +131,10 @@ public record Terms(
                     && premise.namingIn(catalog)
                             .map(Property.Naming::heads)
                             .filter(heads -> heads.covers(after.restrict(heads.sources())))
+                            // No frontier of that time names a PostgreSQL source that had had no moment.
+                            .filter(heads -> after.sources().stream()
+                                    .allMatch(source -> heads.has(source)
+                                            || catalog.followed(source).isEmpty()))
                             .isPresent()) {
                 throw new SqlException(
                         SqlState.SNAPSHOT_TOO_OLD,

@@ -452,6 +452,34 @@ class RenamingSimulationTest {
         assertThat(succeed(one, "TABLE scaled")).isEqualTo("-2");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DROP FUNCTION times; CREATE FUNCTION times(n int) RETURNS int RETURN 0",
+                "ALTER FUNCTION times RENAME TO old; CREATE FUNCTION times(n int) RETURNS int RETURN 0",
+                "CREATE FUNCTION early.times(n int) RETURNS int RETURN 0",
+                "CREATE VIEW early.live AS TABLE next"
+            })
+    void aGatewayThatHasMissedANamesakeDoesNotGoByTheOldOne(String change) {
+        succeed(one, TIMES.formatted(1) + "; CREATE SCHEMA early");
+        succeed(two, "SET search_path = early, public");
+        sim.network().cut((from, to) -> from.startsWith("controller-") && to.equals("gateway-2"));
+        succeed(one, change);
+
+        assertThat(two.run("SELECT times(n::int) FROM live").state()).isEqualTo("57P03");
+    }
+
+    @Test
+    void aSecondTryDoesNotSucceedBeforeItsNameHasPassed() {
+        sim.network().cut((from, to) -> from.startsWith("controller-") && to.matches("gateway-2|store-.*"));
+        String change = "CREATE OR REPLACE VIEW plain AS TABLE next";
+
+        assertThat(one.run(change).state()).isEqualTo("40003");
+        assertThat(one.run(change).state()).isEqualTo("57P03");
+        sim.network().heal();
+        succeed(one, change);
+    }
+
     private void defineViewOverFunction() {
         succeed(one, TIMES.formatted(1) + "; CREATE MATERIALIZED VIEW scaled AS SELECT times(n) FROM a.item");
         succeed(two, "TABLE scaled");
