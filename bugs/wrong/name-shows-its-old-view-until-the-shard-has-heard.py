@@ -35,6 +35,10 @@ swap = attempt(first, "ALTER MATERIALIZED VIEW report RENAME TO aside; ALTER MAT
 first.execute("INSERT INTO a.t VALUES (1)")
 time.sleep(2)
 earlier = read(first, "report")
+if isinstance(swap, str):
+    assert swap.startswith("40003") and not os.environ.get("BUG_CONTROL"), swap
+else:
+    assert earlier[0][0][0] == "next", earlier
 later = read(second, "report")
 has_passed = not isinstance(swap, str) or earlier[0][0][0] == "next"
 if has_passed and later[0][0][0] == "report":

@@ -6,6 +6,8 @@ Script: `promise/lost-gateways-subscribers-all-try-one-neighbour`. Found in [the
 
 **Cause.** The examples and the benchmark's subscribers took the gateways in the order given. The benchmark's also gave a login no longer than a silence.
 
-**Fix.** Each subscriber has its own order after its first gateway. In the benchmark, one that no gateway has let in waits 1.5 s longer for each such round (`Failover`). What is measured, and its limit of 5 s, are as before.
+**Fix.** Each subscriber has its own order after its first gateway.
+
+**Undone.** The benchmark's logins also got longer once every gateway had failed them. A second reader found that this eased the fault runs, so they have 1.5 s again, and a starved one can still try for ever. The examples allow 5 s, except the browser's.
 
 **Test.** `FailoverTest`, and the script for the Python example. The runs at ten times Lumen need many machines, and were not repeated, so the gain is not known.

@@ -6,12 +6,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
-/** Where and when one subscriber tries again. Each has its own order of the gateways, so that a lost one's spread over the rest. */
+/** Where one subscriber tries again. Each has its own order of the gateways, so that a lost one's spread over the rest. */
 final class Failover {
     private final List<Integer> order;
     private int tried;
-    private int triesSinceLogin;
-    private int silences;
 
     /** @param turn differs between subscribers, and picks the first gateway */
     Failover(int turn, int gateways) {
@@ -21,17 +19,6 @@ final class Failover {
 
     /** The turn of the gateway to try now. */
     int next() {
-        silences = 0;
-        triesSinceLogin++;
         return order.get(++tried % order.size());
-    }
-
-    void loggedIn() {
-        triesSinceLogin = 0;
-    }
-
-    /** If no gateway has let it in, it is the subscriber that is slow. So it sits out one more silence for each such round. */
-    boolean leavesAfterSilence() {
-        return ++silences > (triesSinceLogin - 1) / order.size();
     }
 }

@@ -105,7 +105,6 @@ final class Subscriber implements PgConnection.Listener {
         if (connection == null) {
             return;
         }
-        route.loggedIn();
         if (error != null || stage == Stage.SUBSCRIBED) {
             ended(error);
             connection.close();
@@ -168,7 +167,7 @@ final class Subscriber implements PgConnection.Listener {
             audience.gateways()
                     .silence()
                     .ifPresent(silence -> open.closeAfterSilence(
-                            silence, () -> Clock.now() >= run.meters().window().start() && route.leavesAfterSilence()));
+                            silence, () -> Clock.now() >= run.meters().window().start()));
         }
     }
 

@@ -107,7 +107,14 @@ public final class PgConnection {
 
     /** From now on, closes the connection whenever nothing has arrived for this long, and the client minds. */
     public void closeAfterSilence(Duration silence, BooleanSupplier minds) {
-        closeUnlessConnected(silence, minds);
+        if (!channel.isActive()) {
+            // The handler's clock starts only once a connection is made, which a lost machine never does.
+            Loops.later(channel.eventLoop(), silence.toNanos(), () -> {
+                if (!channel.isActive() && minds.getAsBoolean()) {
+                    close();
+                }
+            });
+        }
         channel.pipeline().addFirst(new ReadTimeoutHandler(silence.toMillis(), TimeUnit.MILLISECONDS) {
             @Override
             protected void readTimedOut(ChannelHandlerContext context) {
@@ -116,19 +123,6 @@ public final class PgConnection {
                 }
             }
         });
-    }
-
-    /** The handler's clock starts only once a connection is made, which a lost machine never does. */
-    private void closeUnlessConnected(Duration silence, BooleanSupplier minds) {
-        if (channel.isOpen() && !channel.isActive()) {
-            Loops.later(channel.eventLoop(), silence.toNanos(), () -> {
-                if (!channel.isActive() && minds.getAsBoolean()) {
-                    close();
-                } else {
-                    closeUnlessConnected(silence, minds);
-                }
-            });
-        }
     }
 
     /** The value that the server last reported for a setting, or the empty string. */

@@ -17,19 +17,4 @@ class FailoverTest {
         assertThat(arrivals).containsOnlyKeys(1, 2, 3);
         assertThat(arrivals.values()).allMatch(count -> count < 400);
     }
-
-    @Test
-    void aLoginGetsLongerOnlyOnceEveryGatewayHasBeenTried() {
-        Failover failover = new Failover(0, 3);
-        for (int tries = 0; tries < 3; tries++) {
-            failover.next();
-            assertThat(failover.leavesAfterSilence()).isTrue();
-        }
-        failover.next();
-        assertThat(failover.leavesAfterSilence()).isFalse();
-
-        failover.loggedIn();
-        failover.next();
-        assertThat(failover.leavesAfterSilence()).isTrue();
-    }
 }
