@@ -1,7 +1,7 @@
 """One SELECT over two sources gets 40001 while one of them changes its primary, as in a rolling restart.
 
 Promise: a single statement never conflicts (P19).
-Steps: join tables of two sources over and over, and pause the voters of one for a second.
+Steps: join tables of two sources over and over, and pause the voters of one for 3 s, as a slow election would.
 Expected: every read answers. Got: 40001, "this transaction's moment lacks source".
 Cause: only writes took another moment.
 """
@@ -19,8 +19,8 @@ db.execute(JOIN)
 for voter in cluster.nodes(role="source"):
     if voter["name"].startswith("b"):
         cluster.pause(voter)
-        threading.Timer(1, cluster.resume, [voter]).start()
-answers, end = [], time.monotonic() + 3
+        threading.Timer(3, cluster.resume, [voter]).start()
+answers, end = [], time.monotonic() + 5
 while time.monotonic() < end:
     answers.append(attempt(db, JOIN))
 errors = {answer for answer in answers if isinstance(answer, str)}

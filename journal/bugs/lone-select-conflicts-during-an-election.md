@@ -1,6 +1,6 @@
 # A lone SELECT conflicted during an election
 
-Script: `promise/lone-select-conflicts-during-an-election`. Found by a model testing rolling restarts, whose message was not kept. That this was its cause is inferred.
+Script: `promise/lone-select-conflicts-during-an-election`. Found by a model testing rolling restarts, whose message was not kept. That this was its cause is inferred: one rolling restart of the unfixed code did not show it, nor did a pause of 1 s. One of 3 s does.
 
 **How it showed.** A `SELECT` over two sources got `40001`.
 
