@@ -30,6 +30,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [State on disk](storage.md)
 - [Generated codecs](generated-codecs.md)
 - [A replacement beside other changes](whole-transactions.md)
+- [One moment for a write and its query](one-moment-for-a-write.md)
 - [Serial numbers as a row](serial-numbers.md)
 
 ## PostgreSQL sources and sinks
@@ -116,6 +117,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [Limits that hold for many clients at once](limits.md)
 - [Watching 1,000 nodes from any gateway](console.md)
 - [What a subscriber had, besides a time](viewpoints.md)
+- [Passing a name on](passing-names.md)
 
 ## CPU and memory
 

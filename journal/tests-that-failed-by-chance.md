@@ -50,3 +50,8 @@ A third model seemed to lose hundreds of files. Its six copies were sharing thei
 The same steps on `5a1436ff` and `270fa685`, side by side with one shard on the busy machine, took 42 to 49 s and 40 to 48 s, so nothing had become slower.
 The stores took 95 to 108 CPU seconds, which is about 17 µs for a change on each of three members. Thread dumps of a like load show one loop that looks each row up on disk.
 Looking a step's rows up together, off the loop, is the fix, and has not been tried. The test's limit stays.
+
+## Simulations that were taken for hung
+
+At a load of about 180, `ClusterSimulationTest` and `MembershipSimulationTest` were stopped after 1,200 s with no test ended. Each of their 16 threads was running, and had got 75 to 135 s of a core. An earlier run had passed in 1,051 s.
+The runner itself gives simulations only the cycles that are left over, and then timed them by the wall clock. It now leaves out the time in which their threads wait for a core. One that sleeps is stopped as before, and one that spins after 1,200 s on a core, which can take hours on a busy machine. A model that had not written the change checked it.

@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import functools
+import glob
 import os
 import resource
 import shutil
@@ -46,7 +47,7 @@ def supervise(command: list[str], cwd: Path, folder: Path, niceness: int, patien
     """Call this in a process of its own, which becomes the parent of the command's orphans, such as a cluster's nodes.
 
     The output goes to the folder's `log`. The command is stopped once the folder's `events` has not changed for
-    `patience` seconds.
+    `patience` seconds. If it is made to yield the cores, the time that it waits for one doesn't count.
     """
     ended, interrupted, statuses = threading.Event(), threading.Event(), []
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
@@ -82,15 +83,17 @@ def supervise(command: list[str], cwd: Path, folder: Path, niceness: int, patien
 
     reaper = threading.Thread(target=reap)
     reaper.start()
-    problem, peak, size, changed = None, 0, 0, began
+    problem, peak, size, quiet = None, 0, 0, 0.0
+    clock = OwnTime(process.pid if niceness else None)
     try:
         while not problem and not ended.wait(1):
             peak = max(peak, sum(descendants().values()))
+            quiet += clock.lap()
             if events.stat().st_size != size:
-                size, changed = events.stat().st_size, time.monotonic()
+                size, quiet = events.stat().st_size, 0.0
             if interrupted.is_set():
                 problem = "was interrupted"
-            elif time.monotonic() - changed > patience:
+            elif quiet > patience:
                 problem = f"hung: nothing ended for {patience:.0f} s"
                 send(process.pid, signal.SIGQUIT)  # A JVM prints its threads.
                 ended.wait(2)
@@ -107,6 +110,26 @@ def supervise(command: list[str], cwd: Path, folder: Path, niceness: int, patien
         problem = f"ended with status {statuses[0]}"
     usage = resource.getrusage(resource.RUSAGE_CHILDREN)
     return Ending(problem, time.monotonic() - began, usage.ru_utime + usage.ru_stime, peak / 2**30)
+
+
+class OwnTime:
+    """The time that passes for a process, less the share of it in which its threads waited for a core."""
+
+    def __init__(self, pid: int | None):
+        self.pid, self.last, self.threads = pid, time.monotonic(), {}
+
+    def lap(self) -> float:
+        ran = waited = 0
+        earlier, self.threads = self.threads, {}
+        for thread in glob.glob(f"/proc/{self.pid}/task/*/schedstat") if self.pid else ():
+            with contextlib.suppress(OSError, ValueError):
+                running, waiting, _ = map(int, Path(thread).read_text().split())
+                before, self.threads[thread] = earlier.get(thread, (0, 0)), (running, waiting)
+                ran, waited = ran + max(0, running - before[0]), waited + max(0, waiting - before[1])
+        began, self.last = self.last, time.monotonic()
+        seconds = self.last - began
+        # A process that sleeps waits only now and then, so all its time counts.
+        return seconds * ran / (ran + waited) if waited / 1e9 > seconds / 2 else seconds
 
 
 def send(pid: int, number: int) -> None:

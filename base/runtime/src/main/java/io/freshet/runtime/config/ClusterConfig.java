@@ -120,13 +120,21 @@ public record ClusterConfig(
             }
             return config;
         } catch (IOException e) {
-            if (e instanceof UnrecognizedPropertyException) {
-                // It may be a later version's field.
-                SpokenVersion.require(
-                        json().readTree(content).path("cluster_version").asInt(Versions.FIRST), Versions.OF_THIS_BUILD);
+            int version = e instanceof UnrecognizedPropertyException ? clusterVersionIn(content) : Versions.FIRST;
+            if (version > Versions.OF_THIS_BUILD.newest()) {
+                throw new IOException(
+                        file + ": " + new VersionException(version, Versions.OF_THIS_BUILD).getMessage(), e);
             }
             throw new IOException(
                     file + " is not a valid cluster file: " + problem(e).replaceAll("\\s+", " "), e);
+        }
+    }
+
+    private static int clusterVersionIn(byte[] content) {
+        try {
+            return json().readTree(content).path("cluster_version").asInt(Versions.FIRST);
+        } catch (IOException e) {
+            return Versions.FIRST;
         }
     }
 
