@@ -19,6 +19,10 @@
 **Rejected, on paper.** Ages, for a dropped column: a row that is added just before a sink's commit is old at once. Storing the keys' values: what is left of a key may be only a region.
 Rows of 0.4.0 that share a transaction with a row of the view: one `UPDATE` of the whole table by its user defeats that. Moving doubtful rows to another table: they are gone from where their user reads them.
 
+**A regression.** A model testing this fix found that the manual's way to change columns now stalled, if the key's column was replaced or another widened: `hang/sink-disowns-its-rows-once-its-keys-column-is-replaced.py`.
+Retyped columns outside the key are now left out of the sums. And where no key can be recognised at all, the sums suffice together with the rows' ages. A user's row passes that only if it took another's place
+between the last audit and the last commit, and equals it in every column that is left. `TableIntegrityTest.knowsItsRowsOnceTheKeysColumnIsReplaced` has the stall.
+
 **What is left.** Without evidence the sink stops, and names the row, though it may be its own: `hang/sink-without-history-stops-at-a-row-that-the-last-release-wrote.py`. That stays open, and can't be closed:
 a row of a later transaction of 0.4.0 and a user's row differ in nothing that PostgreSQL keeps. A user's retyping that loses detail, as from `timestamp` to `date`, stops it likewise at rows that have left the view.
 

@@ -9,12 +9,13 @@
 **Fix.** Each gateway notes the last commit that it has sent for a sink, and whether that was answered (`LastCommits`). A statement that can't fence the target asks them all, once the holders' lease has run out (`Endings`).
 It succeeds if the last holder has had its answer. Otherwise it goes on trying the fence for 20 s, and then gives `40003`, as a `REVOKE` does that a gateway has not heard of. A repeated `STOP` is judged the same way.
 
-A gateway that is silent, or has started again, may have been a later holder. That counts as doubt, unless the target is a PostgreSQL server that is not silent, and so keeps its deadline.
+A gateway that is silent, or has started again, may have been a later holder. That counts as doubt, unless the target is a PostgreSQL server that is down.
 
 **Rejected, on paper.** Waiting for ever: a target that is gone for good would hang its `DROP`. `40003` whenever the fence fails: a changed password is the usual reason to drop a sink, and nothing is in doubt then.
 A short timeout for Kafka's transactions: a repair is one transaction, of any length.
 
-**What is left,** by reading. The notes are in memory. A gateway that has started again since the first `STOP` lets a second succeed. And a commit that waits for a standby is missed if its gateway has died and the login is refused too.
+**What is left.** A model testing this fix wrote `lost/repeated-stop-succeeds-while-a-commit-is-on-its-way.py`, which is open. The doubt is only in memory, so a gateway that has started again since the first `STOP` lets a second succeed.
+A repeated `DROP SINK IF EXISTS` finds no sink. Both need the unfinished ending in the catalog, which has not been tried. The script's third case, a refused login that passed for a deadline, now counts as doubt.
 
 **Test.** `TableIntegrityTest.aStopDoesNotSucceedWhileACommitIsUnanswered`, and `LastCommitsTest`.
 

@@ -106,9 +106,9 @@ public final class Endings {
             then.accept(false);
             return;
         }
-        // PostgreSQL refuses a commit that comes after its grace, unless the server itself is paused.
+        // A server that is down has no commit under way, and refuses one that comes after its grace.
         boolean hasDeadline =
-                run.destination() instanceof SinkDef.Table && failure.kind() != TargetException.Kind.SILENT;
+                run.destination() instanceof SinkDef.Table && failure.kind() == TargetException.Kind.UNREACHABLE;
         long runNanos = TimeUnit.MICROSECONDS.toNanos(loop.wallMicros() - run.epoch());
         List<String> names = loop.config().names(Role.GATEWAY);
         List<Optional<Account>> accounts = new ArrayList<>();

@@ -55,7 +55,7 @@ final class DigestRow {
             return fit(key, layout);
         }
 
-        private boolean fit(List<String> some, TableLayout layout) {
+        boolean fit(List<String> some, TableLayout layout) {
             return some.stream()
                     .mapToInt(columns::indexOf)
                     .allMatch(place -> layout.attribute(columns.get(place))
@@ -119,20 +119,16 @@ final class DigestRow {
         return matches(layout, "key_sum", sumOf(subject.key()));
     }
 
-    /** The condition that some columns are left, and that each has the values that were written. */
-    String hasSameValuesLeft(TableLayout layout, Subject subject) {
-        List<String> left = subject.columns().stream()
-                .filter(column -> layout.attribute(column).isPresent())
-                .toList();
-        return left.isEmpty()
-                ? "false"
-                : matches(
-                        layout,
-                        left.stream()
-                                .map(column ->
-                                        "column_sums[" + (subject.columns().indexOf(column) + 1) + "]")
-                                .collect(joining(", ", "ARRAY[", "]")),
-                        left.stream().map(column -> sumOf(List.of(column))).collect(joining(", ", "ARRAY[", "]")));
+    /** The condition that it has as many rows as were written, and in each of these columns the same values. */
+    String hasSameValues(TableLayout layout, Subject subject, List<String> columns) {
+        return matches(
+                layout,
+                columns.stream()
+                        .map(column -> "column_sums[" + (subject.columns().indexOf(column) + 1) + "]")
+                        .collect(joining(", ", "ARRAY[", "]::numeric[]")),
+                columns.stream()
+                        .map(column -> sumOf(List.of(column)))
+                        .collect(joining(", ", "ARRAY[", "]::numeric[]")));
     }
 
     /** Whether its rows are. Both are read in one snapshot, so the sink may write meanwhile. */

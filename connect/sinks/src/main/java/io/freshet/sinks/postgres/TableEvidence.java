@@ -97,7 +97,8 @@ record TableEvidence(
                 session,
                 layout,
                 digest != null ? digest.subject() : DigestRow.Subject.of(TargetTable.of(layout, view)),
-                TargetTable.keyNames(view));
+                TargetTable.keyNames(view),
+                isOld());
     }
 
     boolean hasSameStorage() {

@@ -12,8 +12,9 @@ import java.util.List;
  *
  * @param then what the last load wrote
  * @param key the present sink's
+ * @param isOld the condition that a row {@code t} is no younger than a sink's last transaction
  */
-record WrittenRows(TableSession session, TableLayout layout, DigestRow.Subject then, List<String> key) {
+record WrittenRows(TableSession session, TableLayout layout, DigestRow.Subject then, List<String> key, String isOld) {
     /** The condition that a sink wrote the key of a row {@code t}. If the written keys don't tell, the digest may vouch for all. */
     String condition() throws SQLException {
         WrittenKeys written = session.keys();
@@ -22,11 +23,20 @@ record WrittenRows(TableSession session, TableLayout layout, DigestRow.Subject t
             return written.has(hash);
         }
         boolean hasKey = then.hasKeyIn(layout);
+        // The statement that deletes asks each of these again, since a row may be added meanwhile.
+        if (!then.keyFits(layout)) {
+            String isUntouched = session.digests().hasSameValues(layout, then, columnsLeft(List.of()))
+                    + " AND NOT EXISTS (SELECT FROM %s t WHERE NOT %s OR %s)"
+                            .formatted(layout.quoted(), isOld, written.has(hash));
+            if (session.connection().holds(isUntouched)) {
+                return isUntouched;
+            }
+        }
+        List<String> left = columnsLeft(key);
         String isUnchanged = hasKey
                 ? session.digests().hasSameKeys(layout, then)
-                : session.digests().hasSameValuesLeft(layout, then);
-        if (session.connection().holds(isUnchanged)) {
-            // Asked again by the statement that deletes, since a row may be added meanwhile.
+                : session.digests().hasSameValues(layout, then, left);
+        if ((hasKey || !left.isEmpty()) && session.connection().holds(isUnchanged)) {
             return isUnchanged + (hasKey ? "" : hasNoNewKey());
         }
         return hasKey && !then.keyFits(layout)
@@ -43,6 +53,15 @@ record WrittenRows(TableSession session, TableLayout layout, DigestRow.Subject t
                 .allMatch(
                         column -> then.key().contains(column) || !then.columns().contains(column));
         return mayBeRenamed ? Digest.hashOf(key) : "NULL";
+    }
+
+    /** Those that have kept their types, and these whatever theirs. */
+    private List<String> columnsLeft(List<String> required) {
+        return then.columns().stream()
+                .filter(column -> then.fit(List.of(column), layout)
+                        || (required.contains(column)
+                                && layout.attribute(column).isPresent()))
+                .toList();
     }
 
     /** Whoever has filled a new column of the key has made that key. */

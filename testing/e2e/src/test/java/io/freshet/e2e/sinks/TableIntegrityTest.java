@@ -288,6 +288,18 @@ class TableIntegrityTest {
         awaitEqual(name);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"DROP k, ADD k text", "DROP k, DROP v, ADD k bigint DEFAULT 0, ADD v varchar"})
+    void knowsItsRowsOnceTheKeysColumnIsReplaced(String change) throws Exception {
+        String name = "recast_" + change.length();
+        createSink(name, 3);
+        trial.sql("DROP SINK " + name);
+        target("ALTER TABLE " + name + " " + change);
+        trial.sql(sink(name));
+        eventually(
+                () -> assertThat(target("SELECT k || v FROM " + name)).containsExactlyInAnyOrder("1v1", "2v2", "3v3"));
+    }
+
     @Test
     void aNewViewKeepsAnOldRowOfAnothersInATableThatHasNoDigest() throws Exception {
         createSink("forgotten", 3);
