@@ -11,6 +11,8 @@ Its readers and subscribers get the error, and the next request fetches it afres
 
 **A wrong guess.** The first test set the simulated disk's capacity, which scratch files ignore, so nothing failed to be written.
 
+**A regression.** A model testing this fix found that a sink then stayed on that gateway for good: `hang/sink-never-leaves-a-gateway-whose-disk-is-full.py`, its only test. The holder now gives its lease up.
+
 **Test.** `FullScratchSimulationTest.aGatewayWithoutRoomForAViewRefusesOnlyItsReaders`.
 
 **Cost.** Each refused read fetches the view until the disk is full again.

@@ -188,7 +188,10 @@ final class SinkJob {
             failure = "its view: " + reason.error().message();
         }
         failedUnclaimed = false;
-        reopen(0);
+        // Another gateway may have room. The pause lets the controller hear of that before the next claim.
+        boolean hasNoRoom = reason.state() == SqlState.DISK_FULL;
+        isCutOff |= hasNoRoom;
+        reopen(hasNoRoom ? LONGEST_PAUSE_MILLIS : 0);
     }
 
     void onTargetFailure(TargetException reason, boolean countedKeys, boolean wasLoading) {

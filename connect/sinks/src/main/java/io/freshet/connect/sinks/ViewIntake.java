@@ -210,7 +210,9 @@ final class ViewIntake implements MapOwner {
     /** A view whose query fails recovers by itself, and can then be resumed across the failure. */
     private void onFailure(SqlException failure) {
         unsubscribe();
-        if (failure.state() == SqlState.SNAPSHOT_TOO_OLD || failure.state() == SqlState.UNDEFINED_TABLE) {
+        if (failure.state() == SqlState.SNAPSHOT_TOO_OLD
+                || failure.state() == SqlState.UNDEFINED_TABLE
+                || failure.state() == SqlState.DISK_FULL) {
             listener.onEnded(failure);
         } else {
             viewFailure = "its view, which fails: " + failure.error().message();

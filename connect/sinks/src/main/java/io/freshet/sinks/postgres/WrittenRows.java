@@ -1,7 +1,5 @@
 package io.freshet.sinks.postgres;
 
-import static java.util.stream.Collectors.joining;
-
 import io.freshet.postgres.server.Session;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -36,8 +34,8 @@ record WrittenRows(TableSession session, TableLayout layout, DigestRow.Subject t
         String isUnchanged = hasKey
                 ? session.digests().hasSameKeys(layout, then)
                 : session.digests().hasSameValues(layout, then, left);
-        if ((hasKey || !left.isEmpty()) && session.connection().holds(isUnchanged)) {
-            return isUnchanged + (hasKey ? "" : hasNoNewKey());
+        if ((hasKey || left.containsAll(key)) && session.connection().holds(isUnchanged)) {
+            return isUnchanged;
         }
         return hasKey && !then.keyFits(layout)
                 ? "(" + written.has(hash) + " OR " + isWrittenInFormerTypes() + ")"
@@ -62,14 +60,6 @@ record WrittenRows(TableSession session, TableLayout layout, DigestRow.Subject t
                         || (required.contains(column)
                                 && layout.attribute(column).isPresent()))
                 .toList();
-    }
-
-    /** Whoever has filled a new column of the key has made that key. */
-    private String hasNoNewKey() {
-        return key.stream()
-                .filter(column -> !then.columns().contains(column))
-                .map(column -> " AND t." + Session.identifier(column) + " IS NULL")
-                .collect(joining());
     }
 
     private String isWrittenInFormerTypes() throws SQLException {
