@@ -1,8 +1,8 @@
 package io.freshet.source.execute;
 
 import io.freshet.core.storage.RowMapView;
+import io.freshet.plan.KeyEncoder;
 import io.freshet.source.log.LogEntry;
-import io.freshet.source.state.KeyEncoder;
 import io.freshet.source.state.Table;
 import io.freshet.source.state.TableView;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -64,7 +64,7 @@ public final class IndexAdvisor {
 
     /** Rows lie in the order of their keys' hashes, so the first pages are a fair sample. */
     private static long sampleValues(Table table, LogEntry.IndexedColumn column) {
-        KeyEncoder encoder = KeyEncoder.of(column);
+        KeyEncoder encoder = column.encoder();
         LongArrayList hashes = new LongArrayList();
         TableView rows = table.view();
         for (long place = 0; place < RowMapView.END && hashes.size() < SAMPLE_ROWS; ) {

@@ -3,9 +3,9 @@ package io.freshet.source.execute;
 import io.freshet.core.row.Effort;
 import io.freshet.core.storage.Slice;
 import io.freshet.expr.eval.Bindings;
+import io.freshet.plan.KeyEncoder;
 import io.freshet.source.Weights;
 import io.freshet.source.log.LogEntry;
-import io.freshet.source.state.KeyEncoder;
 import io.freshet.storage.SpillingMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,7 +50,7 @@ final class ReadSet {
                 .findFirst()
                 .orElse(null);
         if (known == null) {
-            known = new Values(column.column(), KeyEncoder.of(column), new SpillingMap());
+            known = new Values(column.column(), column.encoder(), new SpillingMap());
             byColumn.add(known);
         }
         known.values().put(value, Slice.EMPTY);

@@ -5,11 +5,11 @@ import io.freshet.core.storage.Slice;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.eval.Bindings;
+import io.freshet.plan.KeyEncoder;
 import io.freshet.plan.Padding;
 import io.freshet.plan.TableDef;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.state.ColumnIndex;
-import io.freshet.source.state.KeyEncoder;
 import io.freshet.source.state.Overlay;
 import io.freshet.source.state.Table;
 import io.freshet.source.state.TableView;
@@ -84,7 +84,7 @@ final class RowFinder {
     private void addLookup(TableDef table, Expr where, int column) {
         LogEntry.IndexedColumn indexed = new LogEntry.IndexedColumn(
                 column, table.columns().get(column).type(), column < table.firstWidth() ? Padding.NONE : padding);
-        Equalities values = Equalities.find(where, List.of(column), KeyEncoder.of(indexed));
+        Equalities values = Equalities.find(where, List.of(column), indexed.encoder());
         if (values != null) {
             lookups.add(new Lookup(indexed, values));
         }

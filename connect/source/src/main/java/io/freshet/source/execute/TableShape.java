@@ -9,8 +9,8 @@ import io.freshet.core.storage.Slice;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.value.ValueType;
+import io.freshet.plan.KeyEncoder;
 import io.freshet.plan.TableDef;
-import io.freshet.source.state.KeyEncoder;
 import java.util.List;
 import java.util.stream.Collectors;
 

@@ -4,6 +4,7 @@ import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.expr.SqlType;
+import io.freshet.plan.KeyEncoder;
 import io.freshet.plan.Padding;
 import io.freshet.plan.TableDef;
 import java.util.List;
@@ -119,7 +120,11 @@ public sealed interface LogEntry {
             implements LogEntry {}
 
     /** A column that has an index. */
-    record IndexedColumn(int column, SqlType type, Padding padding) {}
+    record IndexedColumn(int column, SqlType type, Padding padding) {
+        public KeyEncoder encoder() {
+            return KeyEncoder.ofColumn(column(), type(), padding());
+        }
+    }
 
     /** The entry as replicas need it. */
     default LogEntry withoutReceipts() {

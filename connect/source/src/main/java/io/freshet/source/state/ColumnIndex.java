@@ -5,6 +5,7 @@ import io.freshet.core.row.RowFormat;
 import io.freshet.core.row.RowReader;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
+import io.freshet.plan.KeyEncoder;
 import io.freshet.source.log.LogEntry;
 import io.freshet.storage.SpillingMap;
 import java.util.Objects;
@@ -40,7 +41,7 @@ public final class ColumnIndex {
 
     ColumnIndex(LogEntry.IndexedColumn column, SpillingMap nodes, long builtUpTo) {
         this.column = column;
-        this.encoder = KeyEncoder.of(column);
+        this.encoder = column.encoder();
         this.nodes = nodes;
         this.builtUpTo = builtUpTo;
     }

@@ -1,4 +1,4 @@
-package io.freshet.source.state;
+package io.freshet.plan;
 
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
@@ -6,9 +6,6 @@ import io.freshet.core.storage.Slice;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.value.ValueType;
-import io.freshet.plan.Padding;
-import io.freshet.plan.TableDef;
-import io.freshet.source.log.LogEntry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +38,8 @@ public final class KeyEncoder {
                 Padding.NONE);
     }
 
-    public static KeyEncoder of(LogEntry.IndexedColumn column) {
-        return new KeyEncoder(new int[] {column.column()}, List.of(column.type()), column.padding());
+    public static KeyEncoder ofColumn(int column, SqlType type, Padding padding) {
+        return new KeyEncoder(new int[] {column}, List.of(type), padding);
     }
 
     /** The key of a whole row, valid until the next call. */
