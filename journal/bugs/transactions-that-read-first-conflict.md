@@ -40,3 +40,6 @@ Whatever needs the earlier answers to hold still gives `40001`: a write to that 
 A model testing that fix found two things that the log doesn't show. A changed row could raise an error before the log was searched (`wrong/repeatable-block-gets-an-error-from-a-later-row`),
 and a table or column could have been made again (`wrong/repeatable-block-reads-a-table-that-was-made-again`). The conflict now stands unless the read succeeds and the catalog is unchanged.
 Neither was released. **Test.** `suchABlockSeesNeitherErrorsOfLaterRowsNorLaterTables`.
+
+Another model got such an error from a later row of a second source (`wrong/repeatable-block-gets-an-error-from-another-sources-later-row`), since only a read that succeeded was held to one state.
+A data error now passes the same check. **Test.** `anErrorOfAnotherSourceMustFitOneStateToo`.

@@ -71,6 +71,9 @@ To hold young commits back after an outage, so that old ones go first, was rejec
 A model testing that fix paused the later write's gateway too (`lost/write-behind-a-proxy-lands-late-after-two-gateways-were-paused`). I had dated both commits by when their clients were last seen, which is only the earliest that they can have been sent.
 The one that goes ahead now counts from the latest: when its input arrived, which the kernel knows even for a paused process. **Test.** `norDoesOneWhoseSuccessorWasHeldUpToo`.
 
+Another model paused a follower too, which then won an election (`lost/write-behind-a-proxy-lands-late-under-a-leader-that-was-paused`). The pulses of its first second awake had not counted.
+A new leader now also goes by when it last stored an earlier term's entry. **Test.** `norDoesOneWhoseNewLeaderWasPausedToo`.
+
 ## After a restart of the source
 
 Script: `lost/write-behind-a-proxy-lands-late-after-its-source-restarted`. Found by the developer, by reading.

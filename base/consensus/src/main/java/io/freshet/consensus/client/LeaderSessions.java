@@ -58,6 +58,11 @@ public final class LeaderSessions {
         order.noteCommit(env.nanoTime() - TimeUnit.MICROSECONDS.toNanos(ageMicros));
     }
 
+    /** Earlier leaders may have committed until then. */
+    public void noteInherited(long nanos) {
+        order.noteCommit(nanos);
+    }
+
     /** Another member leads, and may have committed until now. */
     public void notePulse() {
         order.notePulse(env.nanoTime());

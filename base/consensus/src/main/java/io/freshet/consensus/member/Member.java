@@ -269,6 +269,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
             Proposals<R> proposals = new Proposals<>(env, running, ledger, settings.batchInterval());
             Barriers barriers = new Barriers(
                     env, peers, ledger.term(), () -> applier.applied().index());
+            ledger.storedBeforeNanos(ledger.term()).ifPresent(sessions::noteInherited);
             leadership = new Leadership<>(
                     ledger.term(),
                     proposals,

@@ -10,7 +10,11 @@ import io.freshet.runtime.disk.SegmentLog.Page;
 import io.freshet.runtime.health.HealthMeter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +32,11 @@ public final class RaftLog {
      * @param committed the commit index when it was written, which lets a restart apply the log without holding it all
      */
     public record Stored(LogEntry entry, long committed) {}
+
+    private final LongSupplier clock;
+
+    /** For the last two terms, when this process last stored an entry. */
+    private final TreeMap<Long, Long> storedNanos = new TreeMap<>();
 
     private final HealthMeter health;
     private final Tracked ballots;
@@ -75,6 +84,7 @@ public final class RaftLog {
     /** Opens the files. The ledger is of no use until {@link #loadBallot} and {@link #rewind} have been called. */
     public RaftLog(
             Env env, int segmentBytes, UnaryOperator<byte[]> reread, Consumer<LogEntry> onCommit, HealthMeter health) {
+        this.clock = env::nanoTime;
         this.health = health;
         this.ballots = new Tracked(SegmentLog.open(env, MemberFiles.BALLOTS, BALLOT_SEGMENT_BYTES));
         this.entries = new Tracked(SegmentLog.open(env, MemberFiles.ENTRIES, segmentBytes));
@@ -154,8 +164,17 @@ public final class RaftLog {
             }
             truncateFrom(entry.index());
         }
+        storedNanos.put((long) entry.term(), clock.getAsLong());
+        if (storedNanos.size() > 2) {
+            storedNanos.pollFirstEntry();
+        }
         remember(entry);
         entries.change().append(entry.index(), ENTRIES.encode(new Stored(entry, committed.index())));
+    }
+
+    /** When this process last stored an entry of an earlier term, if it has. */
+    public Optional<Long> storedBeforeNanos(long term) {
+        return Optional.ofNullable(storedNanos.lowerEntry(term)).map(Map.Entry::getValue);
     }
 
     /** Removes the entry at this index, which is not committed, and all later ones. */

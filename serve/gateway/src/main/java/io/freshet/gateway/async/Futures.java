@@ -142,4 +142,10 @@ public final class Futures {
         }
         return all;
     }
+
+    /** Whether a value has caused it. */
+    public static boolean isDataError(Throwable failure) {
+        return cause(failure) instanceof SqlException error
+                && error.state().code().startsWith("22");
+    }
 }

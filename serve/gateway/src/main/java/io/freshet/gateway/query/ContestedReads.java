@@ -25,7 +25,6 @@ import java.util.function.BiFunction;
 public final class ContestedReads {
     private static final long MAX_BYTES = 1 << 20;
     private static final int MOST_OF_A_TABLE = 4;
-    private static final String DATA_ERROR_CLASS = "22";
 
     private final Set<TableRead> reads = new LinkedHashSet<>();
     private final Set<TableDef> wholeTables = new HashSet<>();
@@ -77,7 +76,7 @@ public final class ContestedReads {
 
     /** A condition may fail on a row that this try would never have given it, so that error is not the client's. */
     private Throwable explain(Throwable failure) {
-        if (!Futures.toError(failure).state().code().startsWith(DATA_ERROR_CLASS)) {
+        if (!Futures.isDataError(failure)) {
             return failure;
         }
         clear();

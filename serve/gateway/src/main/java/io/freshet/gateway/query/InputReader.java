@@ -175,7 +175,16 @@ final class InputReader {
                         return read(enough);
                     });
                 })
+                .exceptionallyCompose(this::requireOneStateOfError)
                 .thenCompose(this::requireOneState);
+    }
+
+    /** An error that a row has caused is an answer too. */
+    private CompletableFuture<List<Answer>> requireOneStateOfError(Throwable failure) {
+        CompletableFuture<List<Answer>> failed = CompletableFuture.failedFuture(failure);
+        return primary != null && Futures.isDataError(failure)
+                ? requireOneState(List.of()).thenCompose(_ -> failed)
+                : failed;
     }
 
     private CompletableFuture<List<Answer>> read(long enough) {

@@ -111,9 +111,10 @@ final class PrimaryAtMoment {
                 .thenApply(count -> count == ROWS_PER_LOOK && !touched[0]));
         return Futures.andFinally(searched, cursor::close)
                 .thenApply(_ -> touched[0])
-                .exceptionallyCompose(failure -> Futures.hasState(failure, SqlState.SNAPSHOT_TOO_OLD)
-                        ? CompletableFuture.completedFuture(true)
-                        : CompletableFuture.failedFuture(failure));
+                .exceptionallyCompose(
+                        failure -> Futures.hasState(failure, SqlState.SNAPSHOT_TOO_OLD) || Futures.isDataError(failure)
+                                ? CompletableFuture.completedFuture(true)
+                                : CompletableFuture.failedFuture(failure));
     }
 
     private SqlException miss(List<TableRead> reads, TableDef table) {

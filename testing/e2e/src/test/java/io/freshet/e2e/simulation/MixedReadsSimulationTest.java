@@ -161,6 +161,15 @@ class MixedReadsSimulationTest {
     }
 
     @Test
+    void anErrorOfAnotherSourceMustFitOneStateToo() {
+        String divide = "SELECT FROM b.one WHERE 1 / (k - 1) > 0";
+        succeed(ALONE + "1; SAVEPOINT s");
+        assertThat(block.run(divide).state()).isEqualTo("22012");
+        change(BUMP + 1);
+        conflict("ROLLBACK TO s; " + divide);
+    }
+
+    @Test
     void aQueryStringReadsAViewAndThenManyBusyRows() {
         succeed("ROLLBACK; INSERT INTO a.kept SELECT generate_series(3, 24), 0");
         for (int id = 1; id <= 24; id++) {

@@ -101,6 +101,22 @@ class MuteProxySimulationTest {
         assertThat(succeed(one, "SELECT v FROM a.kept")).isEqualTo("new");
     }
 
+    @ParameterizedTest
+    @CsvSource({"a-1, a-2, a-3", "a-2, a-3, a-1", "a-3, a-1, a-2"})
+    void norDoesOneWhoseNewLeaderWasPausedToo(String paused, String killed, String behind) {
+        succeed(proxy, OLD);
+        sim.node(paused).pause();
+        holdUp(true, OLD);
+        succeed(one, "UPDATE a.kept SET v = 'newer'");
+        sim.node(behind).pause();
+        sim.node(paused).resume();
+        succeed(one, "UPDATE a.kept SET v = 'new'");
+        sim.node(killed).kill();
+        sim.node(behind).restart();
+
+        assertThat(release().state()).isEqualTo("57P03");
+    }
+
     @Test
     void writesOutlastAnOutageOfTheirSource() {
         List<String> voters = List.of("a-1", "a-2", "a-3");
