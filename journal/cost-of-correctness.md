@@ -16,5 +16,19 @@
 | `52cb2dfd` | 20 | 87 | 146 | 35 | 12.9 |
 | `c3e0c946` | 6 | 74 | 170 | 26 | 11.9 |
 | `52cb2dfd` | 2 | 72 | 162 | 24 | 11.8 |
+| `c3e0c946`, later | 68 | 94 | 285 | 34 | 12.6 |
+| `2f270e84` | 41 | 88 | 179 | 32 | 12.6 |
+| `c3e0c946` | 12 | 74 | 122 | 32 | 12.2 |
+| `2f270e84` | 87 | 97 | 183 | 42 | 13.4 |
+| `c3e0c946` | 117 | 327 | 898 | 818 | 13.6 |
+| `2f270e84` | 22 | 889 | 1,669 | 2,282 | 20.7 |
+| `c3e0c946`, later again | 4 | 81 | 175 | 25 | 11.1 |
+| `4be39b5a` | 2 | 77 | 122 | 28 | 11.3 |
+| `c3e0c946` | 2 | 68 | 131 | 23 | 10.8 |
+| `4be39b5a` | 90 | 94 | 183 | 32 | 12.9 |
+| `c3e0c946` | 4 | 83 | 185 | 39 | 11.4 |
+| `4be39b5a` | 89 | 108 | 229 | 77 | 12.8 |
 
 The host's other tenants matter more than the commit. The steady load has no DDL, sinks or PostgreSQL sources, which is where most fixes are. Their own pages say what they cost.
+
+In the last twelve rows the p99 is that of all subscribers. The last run of `2f270e84` is unexplained. It took 275 s in all where the others took 110 to 136, its load and fill were slow too, and leases moved. A slow host would fit, but the wait for cores doesn't show one.

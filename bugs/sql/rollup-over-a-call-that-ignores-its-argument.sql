@@ -1,0 +1,36 @@
+-- ROLLUP over pg_typeof(), or over a call with constant arguments that reads a table, gives other subtotals than PostgreSQL.
+-- Promise: P71.
+CREATE TABLE a.t (id int PRIMARY KEY, k int);
+INSERT INTO a.t VALUES (1, 1), (2, 2), (3, NULL);
+CREATE FUNCTION one(x int) RETURNS int IMMUTABLE RETURN 1;
+CREATE FUNCTION former(x int, y int) RETURNS int IMMUTABLE RETURN x;
+SELECT pg_typeof(k), count(*) FROM a.t GROUP BY ROLLUP (pg_typeof(k));
+SELECT pg_typeof(k)::text, count(*) FROM a.t GROUP BY ROLLUP (pg_typeof(k));
+SELECT pg_typeof(k)::text, count(*) FROM a.t GROUP BY ROLLUP (1);
+SELECT pg_typeof(k), pg_typeof(k), pg_typeof(k) IS NULL, grouping(pg_typeof(k)) FROM a.t GROUP BY ROLLUP (pg_typeof(k));
+SELECT pg_typeof(k), pg_typeof(id), count(*) FROM a.t GROUP BY CUBE (pg_typeof(k), pg_typeof(id));
+SELECT count(*) FROM a.t GROUP BY ROLLUP (pg_typeof(k)) HAVING pg_typeof(k) IS NULL;
+SELECT pg_typeof(k), k FROM a.t GROUP BY ROLLUP (k);
+SELECT one(k), count(*) FROM a.t GROUP BY ROLLUP (one(k));
+SELECT one(k) + 1, count(*) FROM a.t GROUP BY ROLLUP (one(k));
+SELECT one(k), one(k), one(k) IS NULL, grouping(one(k)), 1 FROM a.t GROUP BY ROLLUP (one(k));
+SELECT one(k), one(id), count(*) FROM a.t GROUP BY CUBE (one(k), one(id));
+SELECT one(k), k, count(*) FROM a.t GROUP BY CUBE (one(k), k);
+SELECT one(k) + 1, k, count(*) FROM a.t GROUP BY CUBE (one(k), k);
+SELECT count(*) FROM a.t GROUP BY ROLLUP (one(k)) HAVING one(k) IS NULL;
+SELECT count(*) FROM a.t GROUP BY ROLLUP (one(k)) HAVING one(k) = 1;
+SELECT one(k), k FROM a.t GROUP BY ROLLUP (k);
+SELECT former(k, id), k, count(*) FROM a.t GROUP BY CUBE (former(k, id), k);
+SELECT k, former(k, id), count(*) FROM a.t GROUP BY ROLLUP (k, former(k, id));
+SELECT former(k, id) + 1, count(*) FROM a.t GROUP BY ROLLUP (former(k, id));
+SELECT former(k, id), count(*) FROM a.t GROUP BY ROLLUP (k, id);
+SELECT former(1, id) + 1, count(*) FROM a.t GROUP BY ROLLUP (former(1, id));
+CREATE FUNCTION sone(x int) RETURNS int STRICT RETURN 1;
+CREATE FUNCTION qone(x int) RETURNS int LANGUAGE sql AS 'SELECT (SELECT 1)';
+CREATE FUNCTION cnt(x int) RETURNS bigint LANGUAGE sql STABLE AS 'SELECT count(*) FROM a.t';
+SELECT sone(id), sone(id) + 1, count(*) FROM a.t GROUP BY ROLLUP (sone(id));
+SELECT qone(id), qone(id) + 1, count(*) FROM a.t GROUP BY ROLLUP (qone(id));
+SELECT cnt(id), cnt(k), cnt(id) + 1, count(*) FROM a.t GROUP BY ROLLUP (cnt(id), cnt(k));
+SELECT (k > 0 OR true), NOT (k > 0 OR true), count(*) FROM a.t GROUP BY ROLLUP ((k > 0 OR true));
+CREATE FUNCTION look(x int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT k FROM a.t WHERE id = x';
+SELECT id, look(1) + 1 FROM a.t GROUP BY ROLLUP (id, look(1));
