@@ -7,4 +7,5 @@ INSERT INTO a.u VALUES (11), (12), (13);
 CREATE FUNCTION nn() RETURNS int LANGUAGE sql AS 'SELECT max(no) + 1 FROM a.t';
 CREATE FUNCTION numbered() RETURNS TABLE (id int, no int) STABLE LANGUAGE sql AS 'SELECT id, nn() FROM a.u';
 INSERT INTO a.t SELECT * FROM numbered();
-SELECT no FROM a.t;
+-- The table must have PostgreSQL's numbers, or be as it was after a refusal.
+SELECT array_agg(no ORDER BY no) IN ('{1,2,3,4,5,6}', '{1,2,3}') FROM a.t;

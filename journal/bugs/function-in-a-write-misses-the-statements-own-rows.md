@@ -31,3 +31,6 @@ PostgreSQL makes that call for each row.
 **Test.** `EffectsTest`. The script failed before the fix; the test uses what the fix added, so it was not run without it.
 
 **Cost.** The refusal, whose hint names the two ways out. A header is parsed once for each function in a statement that is not cached.
+
+**Later** (`sql/stable-function-hides-a-volatile-one-from-its-write.sql`). A model testing the fix found that `INSERT ... SELECT * FROM f()` stored 4, 4, 4 for PostgreSQL's 4, 5, 6, if `f` is `STABLE` and calls a volatile function.
+Every function in `FROM` was taken to finish before the first write, but PostgreSQL inlines one that is neither volatile nor strict. That write is now refused too (`EffectsTest`).

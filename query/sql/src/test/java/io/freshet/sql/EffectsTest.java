@@ -20,6 +20,7 @@ class EffectsTest {
             CREATE FUNCTION last_no() RETURNS int LANGUAGE sql STABLE AS 'SELECT max(no) FROM s.t';
             CREATE FUNCTION over_stable() RETURNS int LANGUAGE sql VOLATILE RETURN last_no();
             CREATE FUNCTION over_volatile() RETURNS int LANGUAGE sql STABLE RETURN next_no();
+            CREATE FUNCTION inlined() RETURNS TABLE (id int, no int) LANGUAGE sql STABLE AS 'SELECT id, next_no() FROM s.u';
             CREATE VIEW highest AS SELECT max(no) AS no FROM s.t;
             CREATE FUNCTION over_view() RETURNS int LANGUAGE sql RETURN (TABLE highest);
             CREATE VIEW numbered AS SELECT id, next_no() FROM s.u;
@@ -36,6 +37,7 @@ class EffectsTest {
                 "INSERT INTO s.t SELECT id, over_volatile() FROM s.u",
                 "INSERT INTO s.t SELECT id, over_view() FROM s.u",
                 "INSERT INTO s.t TABLE numbered",
+                "INSERT INTO s.t SELECT * FROM inlined()",
                 "INSERT INTO s.t SELECT generate_series(1, 2), next_no()",
                 "INSERT INTO s.t SELECT m FROM s.u, missing(id) m",
                 "INSERT INTO s.t SELECT 1 UNION ALL SELECT * FROM missing(1)",

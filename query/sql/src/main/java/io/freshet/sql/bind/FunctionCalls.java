@@ -109,7 +109,10 @@ final class FunctionCalls {
             throw SqlException.unsupported("WITH ORDINALITY for " + call.name() + "()");
         }
         List<Expr> arguments = arguments(function, given);
-        Selection body = context.ownRows.precedesWrites(call, arguments)
+        // PostgreSQL puts any other function's query in the place of its call, and takes its rows one by one.
+        boolean runsWhole =
+                function.strict() || context.inlining.headerOf(function).isVolatile();
+        Selection body = runsWhole && context.ownRows.precedesWrites(call, arguments)
                 ? context.effects.beforeAnyWrite(() -> body(function, arguments))
                 : body(function, arguments);
         String usual = call.alias() == null ? call.name().name() : call.alias().name();
