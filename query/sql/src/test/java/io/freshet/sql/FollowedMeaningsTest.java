@@ -223,6 +223,19 @@ class FollowedMeaningsTest {
                 .isEqualTo("en-x-icu");
     }
 
+    @Test
+    void aPlainViewOfLiteralsFollowsTheDatabaseBesideABuiltInTableToo() {
+        follow(LABELS, 1, Collations.named("en-x-icu").orElseThrow());
+        run("CREATE TABLE s.picked (id int PRIMARY KEY); CREATE VIEW labels (label) AS VALUES ('a'), ('B')");
+
+        assertThat(bind("v", "SELECT label FROM shop.orders, s.picked, labels")
+                        .types()
+                        .getFirst()
+                        .collation()
+                        .name())
+                .isEqualTo("en-x-icu");
+    }
+
     private void run(String definitions) {
         for (Parsed parsed : Sql.parse(definitions)) {
             Environment environment = new Environment(catalog, SystemObjects.NONE, ids::incrementAndGet);

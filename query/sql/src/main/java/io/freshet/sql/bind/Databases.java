@@ -181,6 +181,13 @@ final class Databases {
                 .forEach(named::add);
     }
 
+    /** The sources whose conventions hold for a plain view that reads none. A built-in one has none to lend. */
+    List<String> lenders() {
+        return read.stream()
+                .filter(source -> catalog.followed(source).isPresent())
+                .toList();
+    }
+
     List<String> sources() {
         return List.copyOf(read);
     }
