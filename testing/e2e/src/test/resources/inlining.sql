@@ -104,4 +104,7 @@ DROP MATERIALIZED VIEW all_ids
 DROP FUNCTION toll
 PREPARE within AS SELECT id FROM i_t WHERE $1 BETWEEN a AND $2
 EXECUTE within (5, 6)
+-- A key whose value is known before any row is
+SELECT pg_typeof(a)::text, pg_typeof(a) IS NULL, count(*) FROM i_t GROUP BY ROLLUP (pg_typeof(a))
+SELECT count(*) FROM i_t GROUP BY ROLLUP (pg_typeof(a)) HAVING pg_typeof(a) IS NULL
 DROP SCHEMA i CASCADE; DROP TABLE orders.i_t

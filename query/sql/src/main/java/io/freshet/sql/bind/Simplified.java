@@ -34,6 +34,7 @@ final class Simplified {
     private static Expr node(Expr node) {
         return switch (node) {
             case Expr.Call _ when Unwritten.bare(node) instanceof Expr.Literal constant -> constant;
+            case Expr.Call _ when WrittenCalls.isConstantOnlyHere(node) -> node;
             case Expr.Call _ when WrittenCalls.of(node) != null -> WrittenCalls.body(node);
             case Expr.Not(Expr operand) -> negation(Unwritten.bare(operand));
             case Expr.And(List<Expr> operands) -> operands.contains(Exprs.FALSE) ? Exprs.FALSE : Exprs.and(operands);

@@ -37,6 +37,14 @@ public final class WrittenCalls {
                 : null;
     }
 
+    /** Whether it is a call such as {@code pg_typeof}, whose value is known here, and which PostgreSQL makes for each row. */
+    public static boolean isConstantOnlyHere(Expr node) {
+        Call call = of(node);
+        return call != null
+                && call.function == NO_FUNCTION
+                && Exprs.columns(call.value).isEmpty();
+    }
+
     /** With only the bodies left. */
     public static Expr inlined(Expr expression) {
         return Exprs.anyMatch(expression, node -> of(node) != null)
