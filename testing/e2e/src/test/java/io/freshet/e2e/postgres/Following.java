@@ -39,6 +39,7 @@ final class Following implements AutoCloseable {
     PostgresServer primary;
 
     private Supplier<TestCluster> follower = Following::freshet;
+    private long excusedChanges;
 
     Following(String name, PostgresCluster servers) {
         this.name = name;
@@ -178,14 +179,31 @@ final class Following implements AutoCloseable {
         assertThat(read("SELECT * FROM " + view)).isEqualTo(query(primary, query.replace("$", "public")));
     }
 
-    /** A column of this source's row in {@code freshet.sources}, once a leader has something to say. A busy machine may elect another at any time. */
+    /**
+     * A column of this source's row in {@code freshet.sources}, from the first word of a leader that the gateway hears. A busy machine
+     * may elect another at any time, so each election excuses one spell of "capture is starting".
+     */
     String status(String column) {
         String query =
-                "SELECT %s FROM freshet.sources WHERE name = '%s' AND slot_bytes IS NOT NULL AND waiting_for IS DISTINCT FROM '%s'"
-                        .formatted(column, name, SourceStatus.STARTING.trouble());
+                "SELECT waiting_for IS NOT DISTINCT FROM '%s', %s FROM freshet.sources WHERE name = '%s' AND slot_bytes IS NOT NULL"
+                        .formatted(SourceStatus.STARTING.trouble(), column, name);
         List<String> said = new ArrayList<>();
-        TestCluster.await(name + " has a status", () -> said.addAll(run(follower.get(), query)));
-        return said.getFirst();
+        TestCluster.await(
+                name + " has a status",
+                () -> said.addAll(run(follower.get(), query))
+                        && (said.getLast().startsWith("f|") || changesOfLeader() <= excusedChanges));
+        if (said.size() > 1) {
+            excusedChanges++;
+        }
+        return said.getLast().substring("f|".length());
+    }
+
+    /** How many elections this source's capture nodes have had since their first, by their logs. */
+    long changesOfLeader() {
+        return logs(follower.get())
+                .filter(line -> line.contains("/" + name + "-voter") && line.contains("Elected leader"))
+                .skip(1)
+                .count();
     }
 
     void awaitStatus(String column, String words) {

@@ -172,7 +172,7 @@ class PostgresChangesTest {
             for (int i = 0; i < 30; i++) {
                 assertThat(source.status("state")).isEqualTo("stopped");
             }
-            assertThat(streams.getAsLong()).isEqualTo(before);
+            assertThat(streams.getAsLong()).isEqualTo(before).isLessThan(3 + source.changesOfLeader());
             source.write("INSERT INTO t VALUES (2)");
             run("ALTER SOURCE unsent RESYNC");
             source.assertSame("unsent_v", ALL);

@@ -12,10 +12,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A slot is never in its server's way. A server that is shutting down waits only for a stream that it already has, and takes no login
- * from a new leader. So these tests have a cluster that keeps its leaders, however busy the machine is.
+ * from a new leader. So these tests have a cluster that keeps its leaders, however busy the machine is. With a quorum, a shutdown need
+ * not be confirmed if it met an election.
  */
 class PostgresSlotsTest {
     private static final String COUNT = "SELECT count(*) FROM $.t";
@@ -27,15 +30,18 @@ class PostgresSlotsTest {
     @AutoClose
     private static final TestCluster FRESHET = TestCluster.withoutElections();
 
-    @Test
-    void itConfirmsAllBeforeItsPrimaryShutsDownAndGoesOnceItsSourceIsStopped() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itConfirmsAllBeforeItsPrimaryShutsDownAndGoesOnceItsSourceIsStopped(boolean withQuorum) {
+        TestCluster cluster = withQuorum ? Following.freshet() : FRESHET;
         try (PostgresCluster servers = new PostgresCluster();
-                Following source = Following.prepare("tidy", servers, TABLE).by(FRESHET)) {
+                Following source = Following.prepare("tidy", servers, TABLE).by(cluster)) {
             PostgresServer server = servers.primary();
             servers.standby().stop("fast");
-            run(FRESHET, servers.createSourceOnPrimary("tidy"));
+            run(cluster, servers.createSourceOnPrimary("tidy"));
             source.createView("tidy_v", COUNT);
             for (int round = 0; round < 3; round++) {
+                long changes = source.changesOfLeader();
                 source.assertSame("tidy_v", COUNT);
                 source.write("INSERT INTO t SELECT FROM generate_series(1, 100000)");
                 server.stop("fast");
@@ -44,10 +50,13 @@ class PostgresSlotsTest {
                 }
                 servers.cut();
                 server.startAgain();
-                assertThat(source.query(server, UNCONFIRMED)).containsExactly("0");
+                List<String> unconfirmed = source.query(server, UNCONFIRMED);
                 servers.heal();
+                source.assertSame("tidy_v", COUNT);
+                if (!withQuorum || source.changesOfLeader() == changes) {
+                    assertThat(unconfirmed).containsExactly("0");
+                }
             }
-            source.assertSame("tidy_v", COUNT);
             assertThat(source.snapshots()).isOne();
 
             server.stop("immediate");
@@ -57,7 +66,7 @@ class PostgresSlotsTest {
             server.await("NOT EXISTS (SELECT FROM pg_replication_slots WHERE database = 'tidy')");
             source.write("INSERT INTO t SELECT FROM generate_series(1, 250000)");
             assertThat(source.status("state")).isEqualTo("stopped");
-            run(FRESHET, "ALTER SOURCE tidy RESYNC");
+            run(cluster, "ALTER SOURCE tidy RESYNC");
             source.assertSame("tidy_v", COUNT);
         }
     }
