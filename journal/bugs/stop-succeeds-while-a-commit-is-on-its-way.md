@@ -14,8 +14,7 @@ A gateway that is silent, or has started again, may have been a later holder. Th
 **Rejected, on paper.** Waiting for ever: a target that is gone for good would hang its `DROP`. `40003` whenever the fence fails: a changed password is the usual reason to drop a sink, and nothing is in doubt then.
 A short timeout for Kafka's transactions: a repair is one transaction, of any length.
 
-**What is left.** A model testing this fix wrote `lost/repeated-stop-succeeds-while-a-commit-is-on-its-way.py`, which is open. The doubt is only in memory, so a gateway that has started again since the first `STOP` lets a second succeed.
-A repeated `DROP SINK IF EXISTS` finds no sink. Both need the unfinished ending in the catalog, which has not been tried. The script's third case, a refused login that passed for a deadline, now counts as doubt.
+**What was left.** The doubt was only in memory, so [a repeated statement could succeed](repeated-stop-succeeds-while-a-commit-is-on-its-way.md).
 
 **Test.** `TableIntegrityTest.aStopDoesNotSucceedWhileACommitIsUnanswered`, and `LastCommitsTest`.
 

@@ -7,6 +7,7 @@ import io.freshet.core.codec.Tag;
 import io.freshet.plan.access.RoleChange;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -196,6 +197,15 @@ public sealed interface CatalogChange permits Premise, CatalogChange.Step {
     /** Whether nothing is left of a transaction with these changes if its replacements are given up. Held rows count, by their {@link PassFence}. */
     static boolean onlyReplace(List<CatalogChange> changes) {
         return changes.stream().allMatch(change -> change instanceof Replacing || change instanceof Premise);
+    }
+
+    /** The id of the sink that it stops or drops. */
+    default Optional<Long> endedSink() {
+        return switch (this) {
+            case DropSink(long id) -> Optional.of(id);
+            case AlterSink(SinkDef sink) when sink.isStopped() -> Optional.of(sink.id());
+            default -> Optional.empty();
+        };
     }
 
     /** The materialized views that the query which it defines reads, if it defines one. */

@@ -84,7 +84,10 @@ public sealed interface CatalogEntry
         @Tag(40)
         FROZEN,
         @Tag(50)
-        SINK
+        SINK,
+        @Tag(51)
+        @Since(6)
+        UNFINISHED_RUN
     }
 
     /** What tells an entry from all others. An object that has several of one kind gives each a {@code part}. */

@@ -7,6 +7,7 @@ import io.freshet.plan.access.Privilege;
 import io.freshet.plan.access.RoleChange;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Something that the catalog knows of an object of any kind. It ends with that object. */
@@ -188,6 +189,27 @@ public sealed interface Property extends CatalogEntry {
         @Override
         public Key key() {
             return new Key(Kind.FORMER_SOURCE, 0, name);
+        }
+    }
+
+    /** A sink as it ran until it was stopped, dropped or started anew. A gateway removes this once no commit of that run can reach its target. */
+    @Tag(120)
+    @Since(6)
+    record UnfinishedRun(SinkDef run) implements Property {
+        public static final int SINCE_VERSION = 6;
+
+        public static Stream<SinkDef> allIn(Catalog catalog) {
+            return catalog.properties(UnfinishedRun.class).map(UnfinishedRun::run);
+        }
+
+        @Override
+        public long object() {
+            return CatalogObject.DATABASE.id();
+        }
+
+        @Override
+        public Key key() {
+            return new Key(Kind.UNFINISHED_RUN, run.id(), Long.toString(run.epoch()));
         }
     }
 

@@ -63,6 +63,11 @@ public record SinkDef(long id, String name, long relation, List<String> key, Des
         return epoch == STOPPED;
     }
 
+    /** Whether the catalog has the sink just so, in this epoch. */
+    public boolean isIn(Catalog catalog) {
+        return catalog.sink(id).filter(this::equals).isPresent();
+    }
+
     public boolean sharesTargetWith(SinkDef other) {
         return destination.toString().equals(other.destination.toString());
     }

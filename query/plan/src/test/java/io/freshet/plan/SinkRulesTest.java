@@ -5,11 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.plan.Property.UnfinishedRun;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** A view's columns never change under a sink. */
+/** A view's columns never change under a sink, and a sink's end is recorded. */
 class SinkRulesTest {
     private static final ViewDef VIEW = definition(1, "n");
     private static final CatalogChange SINK = new CatalogChange.CreateSink(
@@ -39,6 +40,21 @@ class SinkRulesTest {
                         .apply(List.of(premise, SINK))
                         .sinks())
                 .hasSize(1);
+    }
+
+    @Test
+    void aRunThatHasEndedStaysInTheCatalogUntilAGatewayRemovesIt() {
+        Catalog running = start.apply(SINK);
+        SinkDef run = running.sink("k").orElseThrow();
+        Catalog stopped = running.apply(new CatalogChange.AlterSink(run.with(run.destination(), SinkDef.STOPPED)));
+        List<CatalogChange> drop =
+                List.of(new CatalogChange.DropSink(run.id()), new CatalogChange.DropView(VIEW.relation()));
+        assertThat(UnfinishedRun.allIn(running)).isEmpty();
+        for (Catalog ended : List.of(stopped, stopped.apply(drop), running.apply(drop))) {
+            assertThat(UnfinishedRun.allIn(Catalog.of(ended.snapshot()))).containsExactly(run);
+            assertThat(UnfinishedRun.allIn(ended.apply(new CatalogChange.UnsetProperty(new UnfinishedRun(run).key()))))
+                    .isEmpty();
+        }
     }
 
     @Test

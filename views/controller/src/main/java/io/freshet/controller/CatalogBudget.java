@@ -53,10 +53,11 @@ final class CatalogBudget {
         }
     }
 
-    /** Drops, and the steps that renew a view or end its replacement, which must never be kept from their end. */
+    /** Drops, stops, and the steps that renew a view or end its replacement, which must never be kept from their end. */
     private static boolean isUpkeep(CatalogChange change) {
         return change instanceof CatalogChange.DropView
                 || change instanceof CatalogChange.DropTable
+                || change.endedSink().isPresent()
                 || change instanceof Premise
                 || (change instanceof CatalogChange.Replacing && !(change instanceof CatalogChange.ReplaceView));
     }

@@ -3,6 +3,7 @@ package io.freshet.connect.sinks;
 import io.freshet.connect.sinks.LastCommits.Account;
 import io.freshet.connect.sinks.LastCommits.Question;
 import io.freshet.connect.sinks.LastCommits.Verdict;
+import io.freshet.controller.client.ControllerClient;
 import io.freshet.core.ClusterVersion;
 import io.freshet.plan.SinkDef;
 import io.freshet.runtime.Env;
@@ -15,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -40,20 +40,20 @@ public final class Endings {
     private final Targets targets;
     private final LastCommits commits;
     private final Map<String, CallClient<Question, Account>> gateways = new HashMap<>();
-    private final Map<Long, SinkDef> unended = new ConcurrentHashMap<>();
+    private final UnfinishedRuns unfinished;
 
-    public Endings(Env loop, Targets targets) {
+    public Endings(Env loop, ControllerClient controller, Targets targets) {
         this.loop = loop;
         this.targets = targets;
         this.commits = new LastCommits(loop);
+        this.unfinished = new UnfinishedRuns(loop, controller);
     }
 
-    /** The sink as it last ran, unless that is known to write no more. Any thread may call it. */
-    public Optional<SinkDef> lastRunOf(SinkDef sink) {
-        return sink.isStopped() ? Optional.ofNullable(unended.get(sink.id())) : Optional.of(sink);
+    public UnfinishedRuns unfinished() {
+        return unfinished;
     }
 
-    /** For a run that has ended in the catalog. Any thread may call it, and it answers on the sinks' loop. */
+    /** For one of the {@link #unfinished} runs. Any thread may call it, and it answers on the sinks' loop. */
     public void await(SinkDef run, Consumer<Ending> then) {
         loop.execute(() -> attempt(run, loop.nanoTime(), then));
     }
@@ -62,15 +62,20 @@ public final class Endings {
         return commits;
     }
 
-    void onRunning(SinkDef sink) {
-        unended.put(sink.id(), sink);
+    /** Releases the target of a run that has ended, and gives the failure if it can't. */
+    void release(SinkDef run, Consumer<Optional<TargetException>> then) {
+        loop.<Optional<TargetException>>offload(() -> failureOfRelease(run), failure -> {
+            if (failure.isPresent()) {
+                then.accept(failure);
+            } else {
+                unfinished.removeFenced(run, run.epoch(), () -> then.accept(failure));
+            }
+        });
     }
 
-    /** Releases the target of a run that has ended, and gives the failure if it can't. It blocks. */
-    Optional<TargetException> release(SinkDef run) {
+    private Optional<TargetException> failureOfRelease(SinkDef run) {
         try {
             targets.release(run.destination(), Holder.of(loop.config(), run, Holder.RELEASED), CatalogLease.TERM);
-            unended.remove(run.id(), run);
             return Optional.empty();
         } catch (TargetException e) {
             return Optional.of(e);
@@ -80,7 +85,7 @@ public final class Endings {
     }
 
     private void attempt(SinkDef run, long endedAt, Consumer<Ending> then) {
-        loop.<Optional<TargetException>>offload(() -> release(run), failure -> {
+        release(run, failure -> {
             if (failure.isEmpty()) {
                 then.accept(Ending.RELEASED);
                 return;
@@ -90,8 +95,10 @@ public final class Endings {
                     left.isNegative() ? Duration.ZERO : left,
                     () -> askIfQuiet(run, failure.get(), isQuiet -> {
                         if (isQuiet) {
-                            unended.remove(run.id(), run);
-                            then.accept(Ending.QUIET);
+                            unfinished.remove(run::equals, () -> then.accept(Ending.QUIET));
+                        } else if (unfinished.all().noneMatch(run::equals)) {
+                            // Another gateway has reached the target, or a later sink has, with its own login.
+                            then.accept(Ending.RELEASED);
                         } else if (loop.nanoTime() - endedAt > PATIENCE.toNanos()) {
                             then.accept(Ending.IN_DOUBT);
                         } else {

@@ -1,20 +1,24 @@
 package io.freshet.connect.sinks;
 
+import io.freshet.core.ClusterVersion;
 import io.freshet.plan.Catalog;
+import io.freshet.plan.Property.UnfinishedRun;
 import io.freshet.plan.SinkDef;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
- * Releases the target of each sink that this gateway sees end. The statement has done that, unless the target was down or its gateway
+ * Releases the target of each sink that has ended. The statement has done that, unless the target was down or its gateway
  * died, so every gateway makes sure.
  */
 final class Releases {
     private static final Duration FIRST_PAUSE = Duration.ofSeconds(3);
     private static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
-    private static final long EFFORT_NANOS = Duration.ofDays(1).toNanos();
+    private static final Duration EFFORT = Duration.ofDays(1);
 
     private record Attempt(SinkDef sink, long endedAt, Duration pause) {}
 
@@ -22,6 +26,9 @@ final class Releases {
     private final Endings endings;
     private final Queue<Attempt> due = new ArrayDeque<>();
     private List<SinkDef> running = List.of();
+    private Set<SinkDef> recorded = Set.of();
+    private Set<SinkDef> dropped = Set.of();
+    private long version = -1;
     private boolean isAttempting;
 
     Releases(SinkEnv env, Endings endings) {
@@ -30,13 +37,33 @@ final class Releases {
     }
 
     void follow(Catalog catalog) {
-        for (SinkDef sink : running) {
-            if (catalog.sink(sink.id()).filter(sink::equals).isEmpty()) {
-                attemptAfter(FIRST_PAUSE, sink, env.loop().nanoTime());
+        if (catalog.version() == version) {
+            return;
+        }
+        version = catalog.version();
+        List<SinkDef> ended = running.stream().filter(run -> !run.isIn(catalog)).toList();
+        if (ClusterVersion.spoken() < UnfinishedRun.SINCE_VERSION) {
+            ended.forEach(endings.unfinished()::remember);
+        }
+        List<SinkDef> unfinished = UnfinishedRun.allIn(catalog).toList();
+        Stream.concat(ended.stream(), unfinished.stream().filter(run -> !recorded.contains(run)))
+                .distinct()
+                .forEach(run -> attemptAfter(FIRST_PAUSE, run, env.loop().nanoTime()));
+        recorded = Set.copyOf(unfinished);
+        running = catalog.sinks().stream().filter(sink -> !sink.isStopped()).toList();
+        forgetInTime(unfinished.stream()
+                .filter(run -> catalog.sink(run.id()).isEmpty())
+                .toList());
+    }
+
+    /** A dropped sink whose target is gone for good must not stay in the catalog for ever. */
+    private void forgetInTime(List<SinkDef> ofDroppedSinks) {
+        for (SinkDef run : ofDroppedSinks) {
+            if (!dropped.contains(run)) {
+                env.loop().schedule(EFFORT, () -> endings.unfinished().remove(run::equals, () -> {}));
             }
         }
-        running = catalog.sinks().stream().filter(sink -> !sink.isStopped()).toList();
-        running.forEach(endings::onRunning);
+        dropped = Set.copyOf(ofDroppedSinks);
     }
 
     private void attemptAfter(Duration pause, SinkDef sink, long endedAt) {
@@ -49,27 +76,21 @@ final class Releases {
     /** One at a time, since a cascade can end hundreds of sinks on one server. */
     private void attemptNext() {
         // A successor's claim does all that a release would.
-        due.removeIf(attempt -> env.loop().nanoTime() - attempt.endedAt() > EFFORT_NANOS
+        due.removeIf(attempt -> env.loop().nanoTime() - attempt.endedAt() > EFFORT.toNanos()
                 || running.stream().anyMatch(attempt.sink()::sharesTargetWith));
         if (isAttempting || due.isEmpty()) {
             return;
         }
         Attempt next = due.remove();
         isAttempting = true;
-        env.loop().<Boolean>offload(() -> isSettled(next.sink()), isSettled -> {
+        endings.release(next.sink(), failure -> {
             isAttempting = false;
-            if (!isSettled) {
+            // A login that is refused is not tried again.
+            if (failure.isPresent() && failure.get().kind() != TargetException.Kind.REFUSED) {
                 Duration longer = next.pause().plus(next.pause().dividedBy(4));
                 attemptAfter(longer.compareTo(LONGEST_PAUSE) < 0 ? longer : LONGEST_PAUSE, next.sink(), next.endedAt());
             }
             attemptNext();
         });
-    }
-
-    /** A login that is refused is not tried again. */
-    private boolean isSettled(SinkDef sink) {
-        return endings.release(sink)
-                .filter(failure -> failure.kind() != TargetException.Kind.REFUSED)
-                .isEmpty();
     }
 }

@@ -30,7 +30,7 @@ public final class SinkHost {
     private final Storage storage;
     private final CatalogLease lease;
     private final Releases releases;
-    private final LastCommits commits;
+    private final Endings endings;
     private final Map<Long, SinkJob> jobs = new LinkedHashMap<>();
     private final Set<Class<? extends SinkDef.Destination>> rehearsed = new HashSet<>();
     private Map<Long, Long> tokens = Map.of();
@@ -43,18 +43,18 @@ public final class SinkHost {
         this.storage = new Storage(env.loop(), () -> env.loop().mapMemoryBytes() / MEMORY_SHARE);
         this.lease = new CatalogLease(env);
         this.releases = new Releases(env, endings);
-        this.commits = endings.commits();
+        this.endings = endings;
     }
 
     /** Gives what statements need. Any thread may call it. */
     public static SinkAdmin start(SinkEnv env) {
-        Endings endings = new Endings(env.loop(), env.targets());
+        Endings endings = new Endings(env.loop(), env.controller(), env.targets());
         env.loop().execute(() -> {
             SinkHost host = new SinkHost(env, endings);
             Calls.serve(
                     env.loop().network(),
                     LastCommits.PROTOCOL,
-                    (question, reply) -> reply.accept(host.commits.accountOf(question.sink())));
+                    (question, reply) -> reply.accept(endings.commits().accountOf(question.sink())));
             env.loop().every(RENEWAL_PERIOD, host::tick);
             env.loop().every(STANDBY_PERIOD, host::standBy);
         });
@@ -137,7 +137,7 @@ public final class SinkHost {
         for (SinkDef sink : catalog.sinks()) {
             Long token = tokens.get(sink.id());
             if (token != null && !sink.isStopped() && env.controller().isCatalogConfirmed()) {
-                jobs.computeIfAbsent(sink.id(), _ -> new SinkJob(env, storage, lease, commits, sink, token));
+                jobs.computeIfAbsent(sink.id(), _ -> new SinkJob(env, storage, lease, endings, sink, token));
             }
         }
     }

@@ -11,7 +11,6 @@ import io.freshet.runtime.Timer;
 import io.freshet.storage.Storage;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,7 +31,7 @@ final class SinkJob {
     private final SinkEnv env;
     private final Storage storage;
     private final CatalogLease lease;
-    private final LastCommits commits;
+    private final Endings endings;
     private final SinkDef sink;
     private final Holder holder;
     private @Nullable SinkSession session;
@@ -57,11 +56,11 @@ final class SinkJob {
     private boolean distrustsShown;
     private boolean distrustsStaged;
 
-    SinkJob(SinkEnv env, Storage storage, CatalogLease lease, LastCommits commits, SinkDef sink, long token) {
+    SinkJob(SinkEnv env, Storage storage, CatalogLease lease, Endings endings, SinkDef sink, long token) {
         this.env = env;
         this.storage = storage;
         this.lease = lease;
-        this.commits = commits;
+        this.endings = endings;
         this.sink = sink;
         this.holder = Holder.of(env.loop().config(), sink, token);
         this.fedAt = env.loop().nanoTime();
@@ -73,7 +72,7 @@ final class SinkJob {
     }
 
     boolean isWanted() {
-        return env.controller().catalog().sink(sink.id()).equals(Optional.of(sink));
+        return sink.isIn(env.controller().catalog());
     }
 
     /** Any thread may call it. The catalog is read last, so it is at least as new as the lease says. */
@@ -137,6 +136,7 @@ final class SinkJob {
 
     /** Returns as much of what the target says as the session is to go by. */
     Target.Granted onClaimed(Target.Granted found) {
+        endings.unfinished().removeFenced(sink, sink.epoch() - 1, () -> {});
         if (failedUnclaimed) {
             failure = null;
         }
@@ -290,7 +290,7 @@ final class SinkJob {
                     view,
                     columns,
                     env.targets().open(sink.destination(), columns, patience),
-                    commits.newSender(holder, this::mayWrite));
+                    endings.commits().newSender(holder, this::mayWrite));
             session.claim(holder);
         } catch (SqlException e) {
             onViewFailure(e);

@@ -20,6 +20,7 @@ import io.freshet.sql.ast.ObjectStatement.Target;
 import io.freshet.sql.ast.Statement;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.rel.Lists;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -75,7 +76,12 @@ final class ObjectBinder {
 
     private Bound drop(ObjectStatement.Drop drop) {
         Cascade cascade = new Cascade(context);
+        List<CatalogChange> repeated = new ArrayList<>();
         for (Target target : drop.targets()) {
+            if (repeated.addAll(unfinishedDropsOf(target))) {
+                names.requireSuperuser("change a sink");
+                continue;
+            }
             if (drop.ifExists() && names.find(target).isEmpty()) {
                 cascade.notices.add(target.kind() + " \"" + target.name().name() + "\" does not exist, skipping");
                 continue;
@@ -92,7 +98,20 @@ final class ObjectBinder {
             cascade.reachDependents();
         }
         return definitions.define(
-                "DROP " + drop.targets().getFirst().kind().keywords(), cascade.changes(), cascade.notices);
+                "DROP " + drop.targets().getFirst().kind().keywords(),
+                Lists.concat(cascade.changes(), repeated),
+                cascade.notices);
+    }
+
+    /** A sink can be dropped again for as long as a commit of it may be on its way. */
+    private List<CatalogChange> unfinishedDropsOf(Target target) {
+        String name = target.name().name();
+        return target.kind() != ObjectKind.SINK || catalog.sink(name).isPresent()
+                ? List.of()
+                : Property.UnfinishedRun.allIn(catalog)
+                        .filter(run -> run.name().equals(name))
+                        .<CatalogChange>map(run -> new CatalogChange.DropSink(run.id()))
+                        .toList();
     }
 
     private void drop(CatalogObject object, boolean withMembers, Cascade cascade) {

@@ -1,6 +1,8 @@
 package io.freshet.gateway.transaction;
 
 import io.freshet.connect.sinks.Endings.Ending;
+import io.freshet.connect.sinks.UnfinishedRuns;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
@@ -8,10 +10,13 @@ import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.Property.UnfinishedRun;
 import io.freshet.plan.SinkDef;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** The sinks that a transaction stops or drops. Its client is answered only once they can write no more. */
 final class EndedSinks {
@@ -20,6 +25,7 @@ final class EndedSinks {
     private final Catalog before;
     private final Catalog own;
     private final List<CatalogChange> changes;
+    private final boolean isRecorded = ClusterVersion.spoken() >= UnfinishedRun.SINCE_VERSION;
 
     /**
      * Made before the commit.
@@ -36,29 +42,26 @@ final class EndedSinks {
 
     /** Called after the commit. No cancel ends the wait, since the client would take that for success. */
     CompletableFuture<Done> release() {
-        Catalog after = cluster.catalog();
-        if (changes.isEmpty()) {
+        // One that had ended already counts too, since the first statement may have failed.
+        Set<Long> ended = changes.stream()
+                .flatMap(change -> change.endedSink().stream())
+                .filter(sink -> own.sink(sink).stream().allMatch(SinkDef::isStopped))
+                .collect(Collectors.toSet());
+        if (ended.isEmpty()) {
             return Futures.done();
         }
-        return Futures.all(before.sinks().stream()
-                        .filter(sink -> ends(sink, after))
-                        .flatMap(sink -> cluster.sinkAdmin().endings().lastRunOf(sink).stream())
+        UnfinishedRuns unfinished = cluster.sinkAdmin().endings().unfinished();
+        if (!isRecorded) {
+            before.sinks().stream()
+                    .filter(run -> ended.contains(run.id()) && !run.isStopped() && !run.isIn(cluster.catalog()))
+                    .forEach(unfinished::remember);
+        }
+        return Futures.all(unfinished
+                        .all()
+                        .filter(run -> ended.contains(run.id()))
                         .map(this::awaitEnd)
                         .toList())
                 .thenApply(_ -> Done.DONE);
-    }
-
-    /** One that was stopped already counts if it is stopped again or dropped, since the first statement may have failed. */
-    private boolean ends(SinkDef sink, Catalog after) {
-        return sink.isStopped()
-                ? changes.contains(new CatalogChange.AlterSink(sink))
-                        || (own.sink(sink.id()).isEmpty()
-                                && after.sink(sink.id()).isEmpty())
-                : !runsIn(own, sink) && !runsIn(after, sink);
-    }
-
-    private static boolean runsIn(Catalog catalog, SinkDef sink) {
-        return catalog.sink(sink.id()).filter(found -> !found.isStopped()).isPresent();
     }
 
     private CompletableFuture<Done> awaitEnd(SinkDef run) {
@@ -77,7 +80,8 @@ final class EndedSinks {
                     throw new SqlError(
                                     SqlState.STATEMENT_COMPLETION_UNKNOWN,
                                     ended + "its last commit may yet reach its target",
-                                    "The target could not be told, and is not known to have answered every commit.")
+                                    "The target could not be told, and is not known to have answered every commit."
+                                            + " Stop or drop the sink again until that succeeds, or give the target a new sink that can log in.")
                             .toException();
             }
             return Done.DONE;

@@ -60,7 +60,7 @@ final class SqlGateways {
                 throttle,
                 new TransactionIds(env, gateway.controller()),
                 PostgresSources::new,
-                new SinkAdmin(env, targets, new Endings(env, targets)));
+                new SinkAdmin(env, targets, new Endings(env, gateway.controller(), targets)));
         servers.put(
                 env.self().name(),
                 new SqlServer(cluster, new Feeds(cluster), USERS, new SessionDirectory(env), Optional.empty()));

@@ -9,6 +9,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -321,18 +322,33 @@ class TableIntegrityTest {
         trial.createView("mirrored", 1);
         trial.sql(sink("mirrored").replaceFirst("//.*@", "//mirrored:p@"));
         awaitEqual("mirrored");
+        trial.sql(
+                "CREATE MATERIALIZED VIEW echoed AS TABLE mirrored",
+                sink("echoed").replaceFirst("//.*@", "//mirrored:p@"));
+        awaitEqual("echoed");
         target("ALTER SYSTEM SET synchronous_standby_names = 'absent'", "SELECT pg_reload_conf()");
         try (SinkTrial.Churn _ = trial.churn("mirrored")) {
-            server.await("EXISTS (SELECT FROM pg_stat_activity WHERE usename = 'mirrored' AND wait_event = 'SyncRep')");
+            server.await(
+                    "(SELECT count(DISTINCT split_part(application_name, ' ', 3)) = 2 FROM pg_stat_activity WHERE usename = 'mirrored' AND wait_event = 'SyncRep')");
             target("ALTER ROLE mirrored NOLOGIN");
-            trial.assertRefused("40003", "may yet reach its target", "ALTER SINK mirrored STOP");
+            CompletableFuture<Void> stop = assertInDoubt("ALTER SINK mirrored STOP");
+            CompletableFuture<Void> drop = assertInDoubt("DROP SINK echoed");
+            eventually(() ->
+                    assertThat(trial.sql("SELECT name FROM freshet.sinks")).doesNotContain("echoed"));
+            CompletableFuture.allOf(stop, drop, assertInDoubt("DROP SINK IF EXISTS echoed"))
+                    .join();
         } finally {
             target(
                     "ALTER SYSTEM RESET synchronous_standby_names",
                     "SELECT pg_reload_conf()",
                     "ALTER ROLE mirrored LOGIN");
         }
-        trial.sql("ALTER SINK mirrored STOP");
+        trial.sql("ALTER SINK mirrored STOP", "DROP SINK IF EXISTS echoed");
+    }
+
+    private static CompletableFuture<Void> assertInDoubt(String ending) {
+        return CompletableFuture.runAsync(
+                () -> trial.assertRefused("40003", "may yet reach its target", ending), Thread.ofVirtual()::start);
     }
 
     @Test

@@ -1,0 +1,80 @@
+package io.freshet.connect.sinks;
+
+import io.freshet.controller.client.ControllerClient;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.Property.UnfinishedRun;
+import io.freshet.plan.SinkDef;
+import io.freshet.runtime.Env;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** The runs of sinks that have ended, and of which a commit may yet reach the target. The catalog has them from its version 6 on. */
+public final class UnfinishedRuns {
+    private record Removal(Predicate<SinkDef> which, Runnable then) {}
+
+    private final Env loop;
+    private final ControllerClient controller;
+
+    /** Those that ended at an earlier version. */
+    private final Set<SinkDef> unrecorded = new CopyOnWriteArraySet<>();
+
+    private final List<Removal> waiting = new ArrayList<>();
+    private boolean isWriting;
+
+    UnfinishedRuns(Env loop, ControllerClient controller) {
+        this.loop = loop;
+        this.controller = controller;
+    }
+
+    /** Any thread may call it. */
+    public Stream<SinkDef> all() {
+        return Stream.concat(UnfinishedRun.allIn(controller.catalog()), unrecorded.stream())
+                .distinct();
+    }
+
+    /** For a run whose end the catalog may not have recorded. Any thread may call it. */
+    public void remember(SinkDef run) {
+        unrecorded.add(run);
+    }
+
+    /** Removes the runs on this sink's target up to an epoch, since a claim or a release has fenced them. */
+    void removeFenced(SinkDef sink, long lastEpoch, Runnable then) {
+        remove(run -> run.epoch() <= lastEpoch && run.sharesTargetWith(sink), then);
+    }
+
+    /** It calls back even if the catalog can't be changed. What stays there only makes the next statement ask again. */
+    void remove(Predicate<SinkDef> which, Runnable then) {
+        unrecorded.removeIf(which);
+        waiting.add(new Removal(which, then));
+        write();
+    }
+
+    /** A cascade can end hundreds of sinks, so removals share a change. */
+    private void write() {
+        if (isWriting || waiting.isEmpty()) {
+            return;
+        }
+        List<Removal> removals = List.copyOf(waiting);
+        waiting.clear();
+        List<CatalogChange> changes = UnfinishedRun.allIn(controller.catalog())
+                .filter(run ->
+                        removals.stream().anyMatch(removal -> removal.which().test(run)))
+                .<CatalogChange>map(run -> new CatalogChange.UnsetProperty(new UnfinishedRun(run).key()))
+                .toList();
+        Runnable onWritten = () -> {
+            isWriting = false;
+            removals.forEach(removal -> removal.then().run());
+            write();
+        };
+        if (changes.isEmpty()) {
+            onWritten.run();
+        } else {
+            isWriting = true;
+            var _ = controller.changeCatalog(changes).whenComplete((_, _) -> loop.execute(onWritten));
+        }
+    }
+}
