@@ -21,7 +21,7 @@ Rows of 0.4.0 that share a transaction with a row of the view: one `UPDATE` of t
 
 **A regression.** A model testing this fix found that the manual's way to change columns now stalled, if the key's column was replaced or another widened: `hang/sink-disowns-its-rows-once-its-keys-column-is-replaced.py`.
 Retyped columns outside the key are now left out of the sums. And where no key can be recognised at all, the sums suffice together with the rows' ages. A user's row passes that only if it took another's place
-between the last audit and the last commit, and equals it in every column that is left. `TableIntegrityTest.knowsItsRowsOnceTheKeysColumnIsReplaced` has the stall.
+between the last audit and the last commit, and equals it in every column that is left. [That loss was fixed later](sink-deletes-a-lookalike-of-its-row.md). `TableIntegrityTest.knowsItsRowsOnceTheKeysColumnIsReplaced` has the stall.
 The same model showed that sums alone had vouched for a user's row, where the columns left were alike in all rows: `lost/sink-deletes-a-users-row-once-its-keys-column-is-replaced.py`. They now must include the new key.
 
 **What is left.** Without evidence the sink stops, and names the row, though it may be its own: `hang/sink-without-history-stops-at-a-row-that-the-last-release-wrote.py`. That stays open, and can't be closed:

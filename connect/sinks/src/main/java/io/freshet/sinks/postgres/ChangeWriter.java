@@ -4,11 +4,13 @@ import static io.freshet.sinks.postgres.TargetTable.list;
 
 import io.freshet.connect.sinks.KeyedChanges.Operation;
 import io.freshet.connect.sinks.TargetException;
+import io.freshet.connect.sinks.ViewVersion;
 import io.freshet.core.row.RowReader;
 import io.freshet.expr.Datum;
 import io.freshet.expr.value.ValueType;
 import io.freshet.sinks.postgres.TargetConnection.Write;
 import io.freshet.sinks.postgres.TargetTable.Column;
+import java.math.BigDecimal;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -31,18 +33,22 @@ final class ChangeWriter {
 
     private final TargetConnection connection;
     private final WrittenKeys keys;
+    private final DigestRow digests;
     private final TargetTable table;
     private final List<Column> key;
     private final List<ValueType> types;
     private final Map<Group, List<Texts>> groups = new LinkedHashMap<>();
     private @Nullable Write progress;
     private Digest gained = Digest.NONE;
+    private long written;
+    private BigDecimal formerWriters = BigDecimal.ZERO;
     private int rows;
     private long characters;
 
     ChangeWriter(TableSession session, TargetTable table, List<ValueType> types, Write progress) {
         this.connection = session.connection();
         this.keys = session.keys();
+        this.digests = session.digests();
         this.table = table;
         this.key = table.key();
         this.types = types;
@@ -68,7 +74,13 @@ final class ChangeWriter {
         }
     }
 
-    void flush() throws SQLException, TargetException {
+    /** Sends the rest, and adds all to the table's digest. */
+    void finish(ViewVersion version) throws SQLException, TargetException {
+        flush();
+        digests.add(gained, written, formerWriters, version);
+    }
+
+    private void flush() throws SQLException, TargetException {
         List<Write> writes = new ArrayList<>();
         if (progress != null) {
             table.preamble().forEach(statement -> writes.add(new Write(statement, List.of(), 0)));
@@ -90,11 +102,6 @@ final class ChangeWriter {
         characters = 0;
     }
 
-    /** What the rows that have been flushed add to the table's digest. */
-    Digest gained() {
-        return gained;
-    }
-
     static TargetException alteredValue() {
         return TargetException.refusal(
                 "it doesn't keep a value as it is given: a text is too long for its column, or a trigger changes it");
@@ -105,13 +112,15 @@ final class ChangeWriter {
             throw alteredValue();
         }
         gained = gained.plus(Digest.read(result, 3)).minus(Digest.read(result, 7));
+        written += result.getLong(3);
+        formerWriters = formerWriters.add(result.getBigDecimal(11));
     }
 
     private List<Column> columnsOf(Operation operation) {
         return operation == Operation.DELETE ? key : table.columns();
     }
 
-    /** Each query gives the number of rows, whether they were stored as given, and the digests of the new rows and of the old. */
+    /** Each query gives the number of rows, whether they were stored as given, the digests of the new rows and of the old, and the old ones' writers. */
     private List<Write> writes(Group group, List<Texts> texts) {
         Operation operation = group.operation();
         List<Column> columns = columnsOf(operation);
@@ -124,7 +133,8 @@ final class ChangeWriter {
                 column -> "t." + column.name()
                         + (group.nullKeys().contains(column) ? " IS NULL" : " = " + value(column)));
         String hashes = Digest.hashesOf(table, "t");
-        String present = "SELECT " + hashes + " FROM " + table.quoted() + " t, given WHERE " + match;
+        String oldHashes = hashes + ", " + DigestRow.WRITER + " AS w";
+        String present = "SELECT " + oldHashes + " FROM " + table.quoted() + " t, given WHERE " + match;
         List<String> statements = new ArrayList<>();
         if (table.layout().hasRules()) {
             // A WITH can't hold a statement that a rule rewrites.
@@ -136,7 +146,7 @@ final class ChangeWriter {
                 statements.add(with + tally(null, present));
             }
         } else {
-            String changed = change(operation, "given", match) + " RETURNING " + hashes;
+            String changed = change(operation, "given", match) + " RETURNING " + (operation == Operation.DELETE ? oldHashes : hashes);
             statements.add(with
                     + switch (operation) {
                         case DELETE -> tally(changed, null);
@@ -166,14 +176,14 @@ final class ChangeWriter {
 
     /** The rest of a query, from statements that give the hashes of the old rows and of the new. */
     private String tally(@Nullable String before, @Nullable String after) {
-        String none = "SELECT 0::int8 AS k, 0::int8 AS v, NULL::int8[] AS c WHERE false";
+        String none = "SELECT 0::int8 AS k, 0::int8 AS v, NULL::int8[] AS c, 0::int8 AS w WHERE false";
         String verdict = after == null
                 ? "lost.n, true"
                 : "made.n, made.v = (SELECT sum("
                         + Digest.hashOf(table.columns().stream().map(ChangeWriter::value)) + ") FROM given)";
         return ", old_rows AS (" + Objects.requireNonNullElse(before, none) + "), new_rows AS ("
                 + Objects.requireNonNullElse(after, none) + "), " + keys.following("old_rows", "new_rows") + " SELECT "
-                + verdict + ", made.*, lost.* FROM ("
+                + verdict + ", made.*, lost.*, (SELECT coalesce(sum(w), 0) FROM old_rows) FROM ("
                 + Digest.sumOf(table, "new_rows") + ") made, (" + Digest.sumOf(table, "old_rows") + ") lost";
     }
 

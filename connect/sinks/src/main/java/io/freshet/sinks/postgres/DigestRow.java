@@ -7,9 +7,11 @@ import io.freshet.connect.sinks.ViewVersion;
 import io.freshet.plan.ColumnDef;
 import io.freshet.postgres.server.Session;
 import io.freshet.sinks.postgres.TargetConnection.Write;
+import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A table's row in {@code freshet_digests}: the {@link Digest} of what its sink has written. Only transactions that write the table change
@@ -20,7 +22,12 @@ final class DigestRow {
 
     private static final String COLUMNS = """
             moment int8 NOT NULL, key_columns text[] NOT NULL, columns text[] NOT NULL, types text[] NOT NULL, view_types text[] NOT NULL,
-            row_count int8 NOT NULL, key_sum numeric NOT NULL, value_sum numeric NOT NULL, column_sums numeric[] NOT NULL""";
+            row_count int8 NOT NULL, key_sum numeric NOT NULL, value_sum numeric NOT NULL, column_sums numeric[] NOT NULL, writer_sum numeric""";
+
+    /** The hash of the transaction that wrote a row {@code t}. Unlike a value's, it outlasts the dropping and renaming of columns. */
+    static final String WRITER = Digest.hashOf(Stream.of("t.xmin"));
+
+    private static final String THIS_WRITER = Digest.hashOf(Stream.of("pg_current_xact_id()::xid")) + "::numeric";
 
     /**
      * What the digest is of.
@@ -131,6 +138,11 @@ final class DigestRow {
                         .collect(joining(", ", "ARRAY[", "]::numeric[]")));
     }
 
+    /** The condition that its rows are the very ones that sinks wrote: nobody has added, deleted or updated one, or rewritten them. */
+    String hasSameWriters(TableLayout layout) {
+        return notes.exists() ? matches(layout, "writer_sum", "sum(" + WRITER + ")") : "false";
+    }
+
     /** Whether its rows are. Both are read in one snapshot, so the sink may write meanwhile. */
     boolean matchesRows(TableLayout layout, Subject subject) throws SQLException {
         return connection.holds(matches(layout, "value_sum", sumOf(subject.columns())));
@@ -151,9 +163,9 @@ final class DigestRow {
         var _ = connection.query(
                 "INSERT INTO " + table() + """
                  VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?::numeric[]) ON CONFLICT (table_name) DO UPDATE
-                SET (moment, key_columns, columns, types, view_types, row_count, key_sum, value_sum, column_sums) = (excluded.moment, excluded.key_columns,
+                SET (moment, key_columns, columns, types, view_types, row_count, key_sum, value_sum, column_sums, writer_sum) = (excluded.moment, excluded.key_columns,
                     excluded.columns, excluded.types, excluded.view_types, excluded.row_count, excluded.key_sum, excluded.value_sum,
-                          excluded.column_sums) RETURNING 1""",
+                          excluded.column_sums, NULL) RETURNING 1""",
                 _ -> true,
                 name,
                 moment,
@@ -167,12 +179,31 @@ final class DigestRow {
                 digest.columnsAsText());
     }
 
-    void add(Digest gained, ViewVersion version) throws SQLException, TargetException {
+    /**
+     * Follows {@link #replace}. The writers stay unknown if the table has other keys than the digest.
+     *
+     * @param wasEmpty whether this transaction wrote them all
+     */
+    void noteWriters(TargetTable table, boolean wasEmpty) throws SQLException {
+        String sum = wasEmpty
+                ? "row_count * " + THIS_WRITER
+                : "(SELECT coalesce(sum(%s), 0) FROM %s t HAVING count(*) = d.row_count AND %s = d.key_sum)"
+                        .formatted(WRITER, table.quoted(), sumOf(TargetTable.keyNames(table.view())));
+        connection.execute(
+                "UPDATE %s d SET writer_sum = %s WHERE table_name = %s".formatted(table(), sum, Session.literal(name)));
+    }
+
+    /**
+     * @param written how many rows this transaction has inserted or updated
+     * @param formerWriters the sum of {@link #WRITER} over those that it has updated or deleted
+     */
+    void add(Digest gained, long written, BigDecimal formerWriters, ViewVersion version) throws SQLException, TargetException {
         Write write = new Write(
                 "UPDATE " + table()
                         + " SET moment = ?, row_count = row_count + ?, key_sum = key_sum + ?, value_sum = value_sum + ?,"
-                        + " column_sums = ARRAY(SELECT had + coalesce(more, 0) FROM unnest(column_sums, ?::numeric[]) sums(had, more)) WHERE table_name = ?",
-                List.of(version.moment(), gained.rows(), gained.keys(), gained.values(), gained.columnsAsText(), name),
+                        + " column_sums = ARRAY(SELECT had + coalesce(more, 0) FROM unnest(column_sums, ?::numeric[]) sums(had, more)),"
+ + " writer_sum = writer_sum + ? * " + THIS_WRITER + " - ? WHERE table_name = ?",
+                List.of(version.moment(), gained.rows(), gained.keys(), gained.values(), gained.columnsAsText(), written, formerWriters, name),
                 1);
         if (!connection.write(write)) {
             throw ProgressRow.moved();

@@ -205,8 +205,7 @@ public final class PostgresTarget implements Target {
                     types,
                     session.progress().advance(version, claim.table().layout()));
             changes.<SQLException>forEach(writer::add);
-            writer.flush();
-            session.digests().add(writer.gained(), version);
+            writer.finish(version);
         });
     }
 
@@ -245,7 +244,7 @@ public final class PostgresTarget implements Target {
             if (version.equals(settlesAt)
                     && (survey.writtenAt() != null || session.staging().isWithin(survey.table()))) {
                 // This must outlast a refusal, since the view's history will not.
-                noteStaged(session, survey.table(), staged, version);
+                noteStaged(session, survey, staged, version);
                 session.connection().commit(claim.permit());
                 survey = beginPublishing(claim);
             }
@@ -255,7 +254,7 @@ public final class PostgresTarget implements Target {
         if (strays != null && !hidesLoad) {
             session.progress().forgetFrontier();
         }
-        noteStaged(session, survey.table(), staged, version);
+        noteStaged(session, survey, staged, version);
         session.staging().drop();
         TargetTable indexed = TargetTable.of(session.layout().orElseThrow(ProgressRow::moved), columns);
         session.connection().commit(claim.permit());
@@ -279,10 +278,12 @@ public final class PostgresTarget implements Target {
     }
 
     /** Notes the staged rows as those that the sink has written. */
-    private static void noteStaged(TableSession session, TargetTable table, Digest staged, ViewVersion version)
+    private static void noteStaged(TableSession session, TableSurvey survey, Digest staged, ViewVersion version)
             throws SQLException {
+        TargetTable table = survey.table();
         session.keys().replace(table.keyHash(), session.staging().quoted() + " t");
         session.digests().replace(table, staged, version.moment());
+        session.digests().noteWriters(table, !survey.hasRows());
     }
 
     @Override

@@ -119,16 +119,16 @@ final class StagingTable {
         String insert = "INSERT INTO " + table.quoted() + " (" + table.columnNames() + ") SELECT * FROM " + name + " s";
         if (survey.hasRows()) {
             String surplus = table.quoted() + " t WHERE NOT " + isStaged;
+            if (!table.enforcesKey()) {
+                surplus = withRepeated(surplus, table);
+            }
             connection.execute("DELETE FROM " + surplus + " AND "
                     + survey.evidence().written(table.view()).condition());
-            strays = refusalOf(surplus, table);
+            strays = refusalOf(surplus, survey);
             if (strays.isPresent() && (survey.isUnsettled() || !table.isIndexed())) {
                 throw strays.get();
             }
             ownRows += strays.isPresent() ? " WHERE " + isStaged : "";
-            if (!table.enforcesKey()) {
-                deleteRepeated(table, ownRows);
-            }
             update(table, match);
             insert += " WHERE NOT EXISTS (SELECT FROM " + table.quoted() + " t WHERE " + match + ")";
         }
@@ -142,20 +142,22 @@ final class StagingTable {
         return strays;
     }
 
-    private Optional<TargetException> refusalOf(String rows, TargetTable table) throws SQLException {
-        String key = list(table.key(), ", ", Column::name);
-        return connection
-                .query("SELECT ROW(" + key + ")::text FROM " + rows + " LIMIT 1", row -> row.getString(1))
-                .stream()
-                .findFirst()
-                .map(found -> TargetException.refusal(TableEvidence.FOREIGN_ROWS + ". One has (" + key + ")=" + found));
+    private Optional<TargetException> refusalOf(String rows, TableSurvey survey) throws SQLException, TargetException {
+        String key = list(survey.table().key(), ", ", Column::name);
+        List<String> found =
+                connection.query("SELECT ROW(" + key + ")::text FROM " + rows + " LIMIT 1", row -> row.getString(1));
+        return found.isEmpty()
+                ? Optional.empty()
+                : Optional.of(TargetException.refusal(TableEvidence.FOREIGN_ROWS + ". One has (" + key + ")=" + found.getFirst()
+                        + survey.evidence().doubt(survey.table().view())));
     }
 
-    /** Without an index that refuses it, somebody may have added a second row with a key. */
-    private void deleteRepeated(TargetTable table, String rows) throws SQLException {
-        connection.execute("DELETE FROM " + table.quoted() + " WHERE (tableoid, ctid) IN (SELECT part, place FROM"
-                + " (SELECT tableoid AS part, ctid AS place, row_number() OVER (PARTITION BY "
-                + list(table.key(), ", ", Column::name) + ") AS n FROM " + rows + ") numbered WHERE n > 1)");
+    /** These rows {@code t}, and each further one with a key. Without an index that refuses it, somebody may have added one. */
+    private static String withRepeated(String rows, TargetTable table) {
+        return """
+                %1$s t WHERE (t.tableoid, t.ctid) IN (SELECT t.tableoid, t.ctid FROM %2$s UNION ALL SELECT part, place FROM
+                  (SELECT tableoid AS part, ctid AS place, row_number() OVER (PARTITION BY %3$s) AS n FROM %1$s) numbered WHERE n > 1)"""
+                .formatted(table.quoted(), rows, list(table.key(), ", ", Column::name));
     }
 
     /** An index checks row by row. So rows trade the values of a unique column only if they, or the index, are taken out and put back. */

@@ -55,7 +55,8 @@ record TableEvidence(
                             && !hasRow("NOT " + isOld())
                             && (isOnlyRekeyed()
                                     || !session.keys().lacksARow(written(view).hash())))
-                    || (!hasSameColumns && hasSameKeys());
+                    || (!hasSameColumns && hasSameKeys())
+ || session.connection().holds(session.digests().hasSameWriters(layout));
             authorship = isUnwritten ? Authorship.SINKS : unproven(view);
         }
         return new Survey(last, authorship, null);
@@ -97,8 +98,20 @@ record TableEvidence(
                 session,
                 layout,
                 digest != null ? digest.subject() : DigestRow.Subject.of(TargetTable.of(layout, view)),
-                TargetTable.keyNames(view),
-                isOld());
+                TargetTable.keyNames(view));
+    }
+
+    /** What to add to the refusal of a row, if it may be a sink's after all. */
+    String doubt(SinkColumns view) throws SQLException, TargetException {
+        String reason;
+        if (digest == null || !digest.isKnown()) {
+            reason = "0.4.0 kept no record of its rows";
+        } else if (!written(view).isKeyedAsThen()) {
+            reason = "the key's columns have changed";
+        } else {
+            return "";
+        }
+        return ". An earlier sink may have written it, but " + reason;
     }
 
     boolean hasSameStorage() {

@@ -1,5 +1,7 @@
 package io.freshet.sinks.postgres;
 
+import static java.util.stream.Collectors.joining;
+
 import io.freshet.postgres.server.Session;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -10,9 +12,8 @@ import java.util.List;
  *
  * @param then what the last load wrote
  * @param key the present sink's
- * @param isOld the condition that a row {@code t} is no younger than a sink's last transaction
  */
-record WrittenRows(TableSession session, TableLayout layout, DigestRow.Subject then, List<String> key, String isOld) {
+record WrittenRows(TableSession session, TableLayout layout, DigestRow.Subject then, List<String> key) {
     /** The condition that a sink wrote the key of a row {@code t}. If the written keys don't tell, the digest may vouch for all. */
     String condition() throws SQLException {
         WrittenKeys written = session.keys();
@@ -20,44 +21,58 @@ record WrittenRows(TableSession session, TableLayout layout, DigestRow.Subject t
         if (!written.lacksARow(hash)) {
             return written.has(hash);
         }
-        boolean hasKey = then.hasKeyIn(layout);
         // The statement that deletes asks each of these again, since a row may be added meanwhile.
-        if (!then.keyFits(layout)) {
-            String isUntouched = session.digests().hasSameValues(layout, then, columnsLeft(List.of()))
-                    + " AND NOT EXISTS (SELECT FROM %s t WHERE NOT %s OR %s)"
-                            .formatted(layout.quoted(), isOld, written.has(hash));
-            if (session.connection().holds(isUntouched)) {
-                return isUntouched;
-            }
+        String isUntouched = session.digests().hasSameWriters(layout);
+        if (session.connection().holds(isUntouched)) {
+            return isUntouched;
         }
-        List<String> left = columnsLeft(key);
+        boolean hasKey = then.hasKeyIn(layout);
+        List<String> left = columnsLeft();
         String isUnchanged = hasKey
                 ? session.digests().hasSameKeys(layout, then)
                 : session.digests().hasSameValues(layout, then, left);
-        if ((hasKey || left.containsAll(key)) && session.connection().holds(isUnchanged)) {
+        // The sums of several columns don't show which values went together.
+        if ((hasKey || (key.size() == 1 && left.containsAll(key))) && session.connection().holds(isUnchanged)) {
             return isUnchanged;
         }
-        return hasKey && !then.keyFits(layout)
+        return hasKey && !then.keyFits(layout) && tellsRowsApart(then.key())
                 ? "(" + written.has(hash) + " OR " + isWrittenInFormerTypes() + ")"
                 : written.has(hash);
     }
 
     /** That by which the written keys know a row {@code t}. If their columns are gone, they may have been renamed to this key's. */
-    String hash() {
-        if (then.hasKeyIn(layout)) {
-            return Digest.hashOf(then.key());
-        }
+    String hash() throws SQLException {
+        boolean hasKey = then.hasKeyIn(layout);
         boolean mayBeRenamed = key.stream()
                 .allMatch(
                         column -> then.key().contains(column) || !then.columns().contains(column));
-        return mayBeRenamed ? Digest.hashOf(key) : "NULL";
+        List<String> columns = hasKey ? then.key() : key;
+        return (hasKey || mayBeRenamed) && tellsRowsApart(columns) ? Digest.hashOf(columns) : "NULL";
     }
 
-    /** Those that have kept their types, and these whatever theirs. */
-    private List<String> columnsLeft(List<String> required) {
+    /** Whether the written keys are those of the table's present columns. */
+    boolean isKeyedAsThen() throws SQLException {
+        return then.keyFits(layout) && tellsRowsApart(then.key());
+    }
+
+    /** A column that was added in place of the key's has its default in every row, and that may once have been a key. */
+    private boolean tellsRowsApart(List<String> columns) throws SQLException {
+        if (layout.indexes().stream().anyMatch(index -> index.columns().containsAll(columns))) {
+            return true;
+        }
+        String hash = Digest.hashOf(columns);
+        String isUniform = columns.stream()
+                .map(column -> "min(%1$s) = max(%1$s)".formatted(Digest.hashOf(List.of(column))))
+                .collect(joining(" OR "));
+        return !session.connection()
+                .hasRows("%s t HAVING (%s) AND count(DISTINCT %s) < count(*)".formatted(layout.quoted(), isUniform, hash));
+    }
+
+    /** Those that have kept their types, and the key's whatever theirs. */
+    private List<String> columnsLeft() {
         return then.columns().stream()
                 .filter(column -> then.fit(List.of(column), layout)
-                        || (required.contains(column)
+                        || (key.contains(column)
                                 && layout.attribute(column).isPresent()))
                 .toList();
     }

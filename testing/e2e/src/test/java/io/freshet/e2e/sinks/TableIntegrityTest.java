@@ -301,6 +301,44 @@ class TableIntegrityTest {
                 () -> assertThat(target("SELECT k || v FROM " + name)).containsExactlyInAnyOrder("1v1", "2v2", "3v3"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"text", "bigint DEFAULT 1"})
+    void keepsALookalikeOfItsRowOnceTheKeysColumnIsReplaced(String column) throws Exception {
+        String name = "lookalike_" + column.length();
+        target("CREATE TABLE " + name + " (k int, v text, own text)");
+        createSink(name, 3);
+        trial.sql("DROP SINK " + name);
+        target(
+                "DELETE FROM %1$s WHERE k = 3; INSERT INTO %1$s VALUES (-1, 'v3', 'precious')".formatted(name),
+                // As if the sink had committed once more before it noticed.
+                "UPDATE freshet_digests SET moment = moment WHERE table_name = '" + name + "'",
+                "ALTER TABLE " + name + " DROP k, ADD k " + column);
+        trial.sql(sink(name));
+        eventually(() -> assertThat(trial.sql("SELECT name FROM freshet.sinks WHERE frontier IS NOT NULL OR waiting_for ~ 'no sink wrote'"))
+                .contains(name));
+        assertThat(target("SELECT own FROM " + name)).contains("precious");
+        trial.awaitReason(name, "the key's columns have changed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "PARTITION BY LIST (a); CREATE TABLE renamed_part PARTITION OF %s DEFAULT"})
+    void knowsItsRowsByTheirTransactionsOnceAWiderKeysColumnsAreRenamed(String partitioning) throws Exception {
+        String name = "renamed_" + partitioning.length();
+        target(("CREATE TABLE %1$s (a int, b text) " + partitioning).formatted(name));
+        trial.createView(name, 4);
+        trial.sql(
+                "CREATE MATERIALIZED VIEW former_%1$s AS SELECT k AS a, v AS b FROM %1$s".formatted(name),
+                sink(name).replace("FROM ", "FROM former_").replace("(k)", "(a, b)"));
+        trial.awaitEqual(name, () -> rowsOf(name + " t(k, v)"));
+        trial.change(name, new Random(1));
+        trial.sql("DELETE FROM orders." + name + " WHERE k = 4");
+        trial.awaitEqual(name, () -> rowsOf(name + " t(k, v)"));
+        trial.sql("DROP SINK " + name, "DELETE FROM orders." + name + " WHERE k = 3", "REFRESH MATERIALIZED VIEW " + name);
+        target("ALTER TABLE %1$s RENAME a TO k; ALTER TABLE %1$s RENAME b TO v".formatted(name));
+        trial.sql(sink(name));
+        awaitEqual(name);
+    }
+
     @Test
     void aNewViewKeepsAnOldRowOfAnothersInATableThatHasNoDigest() throws Exception {
         createSink("forgotten", 3);
