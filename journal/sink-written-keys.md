@@ -28,7 +28,7 @@ A holder of 0.4.0 that finds a null frontier or a staged load deletes every stra
 
 ## Cost
 
-- A row that somebody adds now keeps the sink from being current until it is deleted, or the view gets its key. Meanwhile the sink loads again and again, with pauses of up to 30 s.
+- A row that somebody adds now keeps the sink from being current until it is deleted, or the view gets its key. At first the sink loaded again and again meanwhile, [which was a bug](bugs/users-row-turns-every-change-into-a-load.md).
 - So a table is equal to its view only under the view's keys, where 0.4.0's repair deleted every strange row.
 - Each insert and delete also changes one indexed row of 8 bytes. A first load builds a second index, and a repair makes three more joins.
 

@@ -153,6 +153,13 @@ final class SinkJob {
         distrustsShown &= !isPublished;
     }
 
+    /** A load has left rows that are somebody else's, so the next connection must compare again. */
+    void onStrays(String refusal) {
+        distrustsShown = true;
+        failedUnclaimed = false;
+        report(describe(TargetException.Kind.REFUSED, false) + ": " + Confidential.mark(refusal));
+    }
+
     void onCurrent(Moment moment) {
         if (shown == null || moment.seq() > shown.seq()) {
             onFed();

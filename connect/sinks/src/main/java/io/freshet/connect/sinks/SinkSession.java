@@ -125,7 +125,7 @@ final class SinkSession implements ViewIntake.Listener {
                     || (now - storedAt >= QUIET_NANOS && !version.frontier().equals(stored.frontier()))) {
                 commit(intake.takeChanges(), version, moment);
             } else {
-                job.onCurrent(intake.renewed(moment));
+                onLevel(intake.renewed(moment));
             }
         }
     }
@@ -203,6 +203,7 @@ final class SinkSession implements ViewIntake.Listener {
             if (step.isPublished()) {
                 load = null;
                 onStored(running.version());
+                target.strays().ifPresent(job::onStrays);
             }
             advance();
         });
@@ -216,9 +217,15 @@ final class SinkSession implements ViewIntake.Listener {
                 },
                 _ -> {
                     onStored(version);
-                    job.onCurrent(moment);
+                    onLevel(moment);
                     advance();
                 });
+    }
+
+    private void onLevel(Moment moment) {
+        if (target.strays().isEmpty()) {
+            job.onCurrent(moment);
+        }
     }
 
     private void onStored(ViewVersion version) {

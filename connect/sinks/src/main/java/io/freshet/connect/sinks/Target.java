@@ -5,6 +5,7 @@ import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowReader;
 import io.freshet.plan.SinkDef;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,11 @@ public interface Target extends AutoCloseable {
 
     /** Ends a load: makes the target equal to its rows, and changes only those that differ. */
     void publish(ViewVersion version) throws TargetException;
+
+    /** What the last load has left beside the view's rows, in words. Changes go on, but the target shows no version. It doesn't block. */
+    default Optional<String> strays() {
+        return Optional.empty();
+    }
 
     /**
      * Checks, without writing, that the target still is as this connection left it.

@@ -145,7 +145,12 @@ final class DigestRow {
 
     /** Whether its rows are. Both are read in one snapshot, so the sink may write meanwhile. */
     boolean matchesRows(TableLayout layout, Subject subject) throws SQLException {
-        return connection.holds(matches(layout, "value_sum", sumOf(subject.columns())));
+        return matchesRows(layout, subject, "true");
+    }
+
+    /** The same for those rows {@code t} that meet a condition. */
+    boolean matchesRows(TableLayout layout, Subject subject, String which) throws SQLException {
+        return connection.holds(matches(layout, which, "value_sum", sumOf(subject.columns())));
     }
 
     boolean matchesCount(TableLayout layout) throws SQLException {
@@ -211,8 +216,12 @@ final class DigestRow {
     }
 
     private String matches(TableLayout layout, String noted, String found) {
-        return "EXISTS (SELECT FROM %s d, (SELECT count(*) AS n, %s AS total FROM %s t) found WHERE table_name = %s AND row_count = n AND %s = total)"
-                .formatted(table(), found, layout.quoted(), Session.literal(name), noted);
+        return matches(layout, "true", noted, found);
+    }
+
+    private String matches(TableLayout layout, String which, String noted, String found) {
+        return "EXISTS (SELECT FROM %s d, (SELECT count(*) AS n, %s AS total FROM %s t WHERE %s) found WHERE table_name = %s AND row_count = n AND %s = total)"
+                .formatted(table(), found, layout.quoted(), which, Session.literal(name), noted);
     }
 
     private static String sumOf(List<String> columns) {

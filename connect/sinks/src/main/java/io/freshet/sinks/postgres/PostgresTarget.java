@@ -57,6 +57,9 @@ public final class PostgresTarget implements Target {
     private @Nullable Claimed claimed;
     private volatile @Nullable TableAudit audit;
     private long stagedRows;
+
+    /** One that the last load has left. The table has no frontier until another load finds none. */
+    private volatile @Nullable StrayRow stray;
     /** Whether the progress must not show that a load is due, since a holder of 0.4.0 might come to end it. */
     private boolean hidesLoad;
     /** The version that an unsettled table was last given, by this sink or an earlier one. */
@@ -206,6 +209,7 @@ public final class PostgresTarget implements Target {
                     session.progress().advance(version, claim.table().layout()));
             changes.<SQLException>forEach(writer::add);
             writer.finish(version);
+            withholdFrontierIfUnequal(session);
         });
     }
 
@@ -250,18 +254,24 @@ public final class PostgresTarget implements Target {
             }
         }
         session.progress().run(session.progress().advance(version, claim.table().layout()));
-        TargetException strays = session.staging().publish(survey, staged).orElse(null);
-        if (strays != null && !hidesLoad) {
-            session.progress().forgetFrontier();
-        }
+        stray = session.staging().publish(survey, staged).orElse(null);
+        withholdFrontierIfUnequal(session);
         noteStaged(session, survey, staged, version);
         session.staging().drop();
         TargetTable indexed = TargetTable.of(session.layout().orElseThrow(ProgressRow::moved), columns);
         session.connection().commit(claim.permit());
-        if (strays != null) {
-            throw strays;
-        }
         return new Claimed(session, indexed, claim.holder(), claim.permit());
+    }
+
+    private void withholdFrontierIfUnequal(TableSession session) throws SQLException, TargetException {
+        if (stray != null && !hidesLoad) {
+            session.progress().forgetFrontier();
+        }
+    }
+
+    @Override
+    public Optional<String> strays() {
+        return Optional.ofNullable(stray).map(StrayRow::refusal);
     }
 
     private TableSurvey beginPublishing(Claimed claim) throws SQLException, TargetException {
@@ -291,6 +301,9 @@ public final class PostgresTarget implements Target {
         Claimed claim = Check.notNull(claimed, "a claim");
         var _ = attempt(() -> {
             claim.session().progress().verify(claim.table().layout(), false);
+            if (stray instanceof StrayRow left && !left.isStillIn(claim.table(), claim.session().connection())) {
+                throw TableAudit.changedByOthers();
+            }
             if (isLoaded) {
                 Check.notNull(audit, "the audit").poll();
             }
@@ -353,6 +366,7 @@ public final class PostgresTarget implements Target {
                 claim.session(),
                 destination,
                 claim.table(),
+                stray != null,
                 () -> new TargetConnection(
                         destination.server(), config, TableSession.nameOf(destination, claim.holder()), patience));
     }

@@ -107,15 +107,15 @@ final class StagingTable {
     }
 
     /**
-     * Makes the table equal to it, but for rows under keys that no sink wrote. If there are any, it gives the refusal that names one.
-     * It throws that if nothing may be committed beside them.
+     * Makes the table equal to it, but for rows under keys that no sink wrote. If there are any, it gives one.
+     * It throws its refusal if nothing may be committed beside them.
      */
-    Optional<TargetException> publish(TableSurvey survey, Digest staged) throws SQLException, TargetException {
+    Optional<StrayRow> publish(TableSurvey survey, Digest staged) throws SQLException, TargetException {
         TargetTable table = survey.table();
         String match = list(table.key(), " AND ", StagingTable::sameKey);
         String isStaged = "EXISTS (SELECT FROM " + name + " s WHERE " + match + ")";
         String ownRows = table.quoted() + " t";
-        Optional<TargetException> strays = Optional.empty();
+        Optional<StrayRow> strays = Optional.empty();
         String insert = "INSERT INTO " + table.quoted() + " (" + table.columnNames() + ") SELECT * FROM " + name + " s";
         if (survey.hasRows()) {
             String surplus = table.quoted() + " t WHERE NOT " + isStaged;
@@ -124,9 +124,9 @@ final class StagingTable {
             }
             connection.execute("DELETE FROM " + surplus + " AND "
                     + survey.evidence().written(table.view()).condition());
-            strays = refusalOf(surplus, survey);
+            strays = firstOf(surplus, survey);
             if (strays.isPresent() && (survey.isUnsettled() || !table.isIndexed())) {
-                throw strays.get();
+                throw TargetException.refusal(strays.get().refusal());
             }
             ownRows += strays.isPresent() ? " WHERE " + isStaged : "";
             update(table, match);
@@ -142,14 +142,13 @@ final class StagingTable {
         return strays;
     }
 
-    private Optional<TargetException> refusalOf(String rows, TableSurvey survey) throws SQLException, TargetException {
+    private Optional<StrayRow> firstOf(String rows, TableSurvey survey) throws SQLException, TargetException {
         String key = list(survey.table().key(), ", ", Column::name);
-        List<String> found =
-                connection.query("SELECT ROW(" + key + ")::text FROM " + rows + " LIMIT 1", row -> row.getString(1));
-        return found.isEmpty()
-                ? Optional.empty()
-                : Optional.of(TargetException.refusal(TableEvidence.FOREIGN_ROWS + ". One has (" + key + ")=" + found.getFirst()
-                        + survey.evidence().doubt(survey.table().view())));
+        List<StrayRow> found = connection.query(
+                "SELECT ROW(" + key + ")::text, " + StrayRow.IDENTITY + " FROM " + rows + " LIMIT 1",
+                row -> new StrayRow(TableEvidence.FOREIGN_ROWS + ". One has (" + key + ")=" + row.getString(1), row.getString(2)));
+        String doubt = found.isEmpty() ? "" : survey.evidence().doubt(survey.table().view());
+        return found.stream().findFirst().map(stray -> new StrayRow(stray.refusal() + doubt, stray.identity()));
     }
 
     /** These rows {@code t}, and each further one with a key. Without an index that refuses it, somebody may have added one. */

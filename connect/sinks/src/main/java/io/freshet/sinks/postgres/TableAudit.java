@@ -29,13 +29,16 @@ final class TableAudit {
     private final TableSession session;
     private final SinkDef.Table destination;
     private final TargetTable table;
+    private final boolean hasStrays;
     private final Connector connector;
     private @Nullable CompletableFuture<Outcome> running;
     private volatile @Nullable TargetConnection other;
     private volatile boolean isClosed;
     private volatile long dueAt = System.nanoTime();
 
-    TableAudit(TableSession session, SinkDef.Table destination, TargetTable table, Connector connector) {
+    /** @param hasStrays whether rows under other keys are known of, and so left out */
+    TableAudit(TableSession session, SinkDef.Table destination, TargetTable table, boolean hasStrays, Connector connector) {
+        this.hasStrays = hasStrays;
         this.destination = destination;
         this.session = session;
         this.table = table;
@@ -61,8 +64,12 @@ final class TableAudit {
         }
         // The server may have no second connection to give.
         if ((outcome == Outcome.UNKNOWN ? read(session) : outcome) == Outcome.DIFFERENT) {
-            throw new TargetException(TargetException.Kind.DIVERGED, "somebody else has changed its rows");
+            throw changedByOthers();
         }
+    }
+
+    static TargetException changedByOthers() {
+        return new TargetException(TargetException.Kind.DIVERGED, "somebody else has changed its rows");
     }
 
     /** Any thread may call it. */
@@ -94,7 +101,7 @@ final class TableAudit {
         reader.connection().execute("LOCK TABLE " + table.quoted() + " IN ACCESS SHARE MODE");
         boolean isEqual = reader.patiently(() -> {
             long began = System.nanoTime();
-            boolean matches = reader.digests().matchesRows(table.layout(), DigestRow.Subject.of(table));
+            boolean matches = reader.digests().matchesRows(table.layout(), DigestRow.Subject.of(table), hasStrays ? reader.keys().has(table.keyHash()) : "true");
             dueAt = System.nanoTime() + REST * (System.nanoTime() - began);
             return matches;
         });

@@ -160,6 +160,25 @@ class TableIntegrityTest {
     }
 
     @Test
+    void writesEachChangeAsUsualBesideAnothersRow() throws Exception {
+        createSink("beside", 3);
+        target("INSERT INTO beside VALUES (-1, 'precious')");
+        awaitHeldByPrecious("beside");
+        eventually(() -> target("""
+                CREATE TABLE updates (statement text); CREATE FUNCTION note_update() RETURNS trigger LANGUAGE plpgsql AS
+                  $$ BEGIN INSERT INTO updates VALUES (current_query()); RETURN NEW; END $$;
+                CREATE TRIGGER note_update BEFORE UPDATE ON beside FOR EACH ROW EXECUTE FUNCTION note_update()"""));
+        try (SinkTrial.Churn _ = trial.churn("beside")) {
+            eventually(() -> assertThat(target("SELECT 1 FROM updates WHERE statement !~ 'freshet_stage'")).isNotEmpty());
+        }
+        eventually(() -> target("DELETE FROM beside WHERE k = 2"));
+        eventually(() -> assertThat(target("SELECT v FROM beside")).contains("v2", "precious"));
+        assertThat(target("SELECT frontier FROM freshet_progress WHERE table_name = 'beside'")).containsOnlyNulls();
+        target("DELETE FROM beside WHERE k = -1");
+        awaitEqual("beside");
+    }
+
+    @Test
     void takesOverATableThatHasNoDigest() throws Exception {
         createSink("earlier", 5);
         trial.sql("ALTER SINK earlier STOP");
