@@ -173,7 +173,7 @@ final class StagingTable {
             return;
         }
         if (!table.mayRewriteRows()) {
-            if (!IndexRebuild.around(update, table, connection)) {
+            if (!IndexRebuild.around(update, differing, table, connection)) {
                 throw new TargetException(
                         conflict.kind(),
                         conflict.reason() + " If rows trade its values, make it a DEFERRABLE constraint.");

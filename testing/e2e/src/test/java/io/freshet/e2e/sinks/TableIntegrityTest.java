@@ -593,6 +593,25 @@ class TableIntegrityTest {
     }
 
     @Test
+    void letsRowsTradeValuesUnderEveryForeignKeyThatHasNothingToDo() throws Exception {
+        target("CREATE TABLE referred (k int PRIMARY KEY, v text NOT NULL UNIQUE)");
+        createSink("referred", 3);
+        String keys = "SELECT concat(conrelid::regclass, conname, pg_get_constraintdef(oid)) FROM pg_constraint WHERE confrelid = 'referred'::regclass ORDER BY 1";
+        List<String> before = target("""
+                CREATE TABLE parted (v text REFERENCES referred (v)) PARTITION BY LIST (v); CREATE TABLE of_parted PARTITION OF parted DEFAULT;
+                CREATE TABLE unchecked AS SELECT 'none' AS v; ALTER TABLE unchecked ADD FOREIGN KEY (v) REFERENCES referred (v) NOT VALID;
+                CREATE TABLE cascading (v text REFERENCES referred (v) ON UPDATE CASCADE);
+                INSERT INTO parted VALUES ('v1'); INSERT INTO cascading VALUES ('v3')""", keys);
+        trial.sql("UPDATE orders.referred SET v = 'v' || (3 - id) WHERE id <= 2");
+        awaitEqual("referred");
+        assertThat(target(keys)).isEqualTo(before);
+
+        trial.sql("UPDATE orders.referred SET v = CASE id WHEN 2 THEN 'v3' ELSE 'v1' END WHERE id >= 2");
+        trial.awaitReason("referred", "DEFERRABLE");
+        assertThat(target("SELECT k FROM referred JOIN cascading USING (v)")).containsExactly("3");
+    }
+
+    @Test
     void writesATableThatHasRules() throws Exception {
         target(
                 "CREATE TABLE ruled (k int, v text); CREATE TABLE noted (k int)",
