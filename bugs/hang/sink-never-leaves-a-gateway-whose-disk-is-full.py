@@ -29,8 +29,8 @@ try:
     assert db.execute("SELECT count(*) FROM v").fetchall() == [(60000,)]
     for name in "one", "two":
         db.execute(f"CREATE SINK {name} FROM v INTO POSTGRES (url '{server.url}', table '{name}', key (id))")
-    placed = "SELECT 1 FROM freshet.sinks WHERE gateway = 'gateway-2'"
-    assert until(lambda: db.execute(placed).fetchall(), 30), "gateway-2 got no sink"
+    # The lease may move on before freshet.sinks shows it.
+    assert until(lambda: cluster.logs_with("to gateway-2 under token"), 30), "gateway-2 got no sink"
     unloaded = "SELECT name, gateway, waiting_for FROM freshet.sinks WHERE frontier IS NULL"
     assert until(lambda: len(db.execute(unloaded).fetchall()) < 2, 180), "neither sink has loaded"
     until(lambda: attempt(db, unloaded) == [], 90)

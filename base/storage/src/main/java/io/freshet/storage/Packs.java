@@ -3,6 +3,8 @@ package io.freshet.storage;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.disk.Disk;
+import io.freshet.runtime.disk.DiskException;
+import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -61,15 +63,15 @@ final class Packs {
     }
 
     /** Writes a new pack, off the loop. The maps can be used meanwhile. No other spill is under way. */
-    static void spill(Env env, List<SpillingMap> maps, Runnable done) {
+    static void spill(Env env, List<SpillingMap> maps, Runnable done, Consumer<DiskException> failed) {
         List<MapImage> images = maps.stream().map(SpillingMap::freeze).toList();
         Disk disk = env.disk();
-        env.<List<Spilled>>offload(() -> write(disk.newMap(), images), spilled -> {
+        Spills.<List<Spilled>>run(env, () -> write(disk.newMap(), images), spilled -> {
             for (int slot = 0; slot < maps.size(); slot++) {
                 maps.get(slot).thaw(spilled.get(slot));
             }
             done.run();
-        });
+        }, failed);
     }
 
     private static List<Spilled> write(DiskMap pack, List<MapImage> images) {

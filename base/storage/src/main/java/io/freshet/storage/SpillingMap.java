@@ -10,6 +10,8 @@ import io.freshet.core.storage.Slice;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Pool;
 import io.freshet.runtime.disk.Disk;
+import io.freshet.runtime.disk.DiskException;
+import java.util.function.Consumer;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -280,8 +282,8 @@ public final class SpillingMap implements RowMap {
         return lower != null && lower.spilled != null && lower.spilled.files().slot == null;
     }
 
-    /** Moves what is in memory to disk, off the loop. It can be used meanwhile. No other spill is under way. */
-    public void spill(Env env, Runnable done) {
+    /** Moves what is in memory to disk, off the loop. It can be used meanwhile. No other spill is under way. One that fails loses nothing. */
+    public void spill(Env env, Runnable done, Consumer<DiskException> failed) {
         MapImage whole = freeze();
         Lower below = Check.notNull(lower, "a frozen map's lower part");
         Spilled present = hasOwnFiles() ? below.spilled : null;
@@ -290,7 +292,7 @@ public final class SpillingMap implements RowMap {
         List<Layer> layers = present == null && below.spilled != null ? List.of(Layer.of(whole)) : below.frozen;
         Disk disk = env.disk();
         Pool pool = env.pool();
-        env.<Spilled>offload(
+        Spills.<Spilled>run(env,
                 () -> {
                     Spilled.Files target = present != null && !shared
                             ? present.files()
@@ -308,7 +310,7 @@ public final class SpillingMap implements RowMap {
                 spilled -> {
                     thaw(spilled);
                     done.run();
-                });
+                }, failed);
     }
 
     /** Starts a spill: later changes go to a new layer. Returns all that lies under it. */

@@ -3,6 +3,9 @@ package io.freshet.storage;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.disk.Disk;
+import io.freshet.runtime.disk.DiskException;
+import java.util.Collections;
+import java.util.Comparator;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -187,7 +190,7 @@ public final class Storage {
     private void spill(Census census, SpillingMap biggest) {
         if (biggest.hasOwnFiles() || !fitsAPack(biggest) || (isWorthFiles(census) && onDisk.size() < MANY_ON_DISK)) {
             busy = true;
-            biggest.spill(env, this::onIdle);
+            biggest.spill(env, this::onIdle, failure -> onUnwritten(List.of(biggest), failure));
         } else {
             List<SpillingMap> stragglers = packs.stragglers(census.packable);
             pack(
@@ -206,8 +209,20 @@ public final class Storage {
     private void pack(List<SpillingMap> candidates) {
         if (!candidates.isEmpty()) {
             busy = true;
-            Packs.spill(env, Packs.choose(candidates, limitBytes), this::onIdle);
+            List<SpillingMap> chosen = Packs.choose(candidates, limitBytes);
+            Packs.spill(env, chosen, this::onIdle, failure -> onUnwritten(chosen, failure));
         }
+    }
+
+    /** Without the biggest, the others may fit in memory. */
+    private void onUnwritten(List<SpillingMap> maps, DiskException failure) {
+        SpillingMap biggest = Collections.max(maps, Comparator.comparingLong(SpillingMap::heapBytes));
+        owners.stream()
+                .filter(owner -> owner.owns(biggest))
+                .findFirst()
+                .ifPresent(owner -> owner.giveUp(biggest, failure));
+        env.disk().reclaimMaps();
+        onIdle();
     }
 
     private static final class Census implements Consumer<SpillingMap> {

@@ -24,6 +24,7 @@ public final class SimDisk implements Disk {
     private final List<SimScratchFile> scratch = new ArrayList<>();
     private long capacity = 1L << 40;
     private boolean isScratchFull;
+    private boolean refusesMaps;
     private long syncNanos;
     private long syncedNanos;
 
@@ -91,6 +92,11 @@ public final class SimDisk implements Disk {
         isScratchFull = isFull;
     }
 
+    /** Nor do maps. */
+    public void refuseMaps() {
+        refusesMaps = true;
+    }
+
     /** The size of all files together. */
     public long usedBytes() {
         return files.values().stream().mapToLong(SimFile::size).sum();
@@ -137,6 +143,9 @@ public final class SimDisk implements Disk {
 
     @Override
     public DiskMap newMap() {
+        if (refusesMaps) {
+            throw new DiskException("cannot create a map: No space left on device", null);
+        }
         return new SimMap();
     }
 

@@ -107,21 +107,26 @@ final class RocksMap implements DiskMap {
         hold("write", this, () -> {
             database.setSpare(null);
             awaitCompaction();
-            runner.accept(IntStream.range(0, parts.size())
-                    .<Runnable>mapToObj(part -> () -> prepareFile(files.get(part), parts.get(part)))
-                    .toList());
-            List<String> written =
-                    files.stream().filter(Files::exists).map(Path::toString).toList();
-            if (!written.isEmpty()) {
-                try (IngestExternalFileOptions moving = new IngestExternalFileOptions().setMoveFiles(true)) {
-                    database.rocks.ingestExternalFile(written, moving);
+            try {
+                runner.accept(IntStream.range(0, parts.size())
+                        .<Runnable>mapToObj(part -> () -> prepareFile(files.get(part), parts.get(part)))
+                        .toList());
+                ingest(files.stream().filter(Files::exists).map(Path::toString).toList());
+            } finally {
+                for (Path file : files) {
+                    Files.deleteIfExists(file);
                 }
-            }
-            for (Path file : files) {
-                Files.deleteIfExists(file);
             }
             return files;
         });
+    }
+
+    private void ingest(List<String> files) throws RocksDBException {
+        if (!files.isEmpty()) {
+            try (IngestExternalFileOptions moving = new IngestExternalFileOptions().setMoveFiles(true)) {
+                database.rocks.ingestExternalFile(files, moving);
+            }
+        }
     }
 
     /** Leaves no file if there are no changes. */

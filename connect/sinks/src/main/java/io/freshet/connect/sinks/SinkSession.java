@@ -255,7 +255,7 @@ final class SinkSession implements ViewIntake.Listener {
         } catch (SqlException e) {
             return () -> job.onViewFailure(e);
         } catch (DiskException e) {
-            throw e;
+            return () -> job.onViewFailure(ViewIntake.noRoom(e));
         } catch (RuntimeException e) {
             return () -> job.onTargetFailure(
                     new TargetException(TargetException.Kind.REFUSED, e.toString()), countsKeys, load != null);

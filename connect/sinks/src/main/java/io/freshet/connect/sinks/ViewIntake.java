@@ -13,6 +13,7 @@ import io.freshet.mirror.Update;
 import io.freshet.mirror.ViewRows;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Pool;
+import io.freshet.runtime.disk.DiskException;
 import io.freshet.storage.MapOwner;
 import io.freshet.storage.SpillingMap;
 import io.freshet.storage.Storage;
@@ -150,6 +151,15 @@ final class ViewIntake implements MapOwner {
         if (counts != null) {
             counts.forEachMap(visitor);
         }
+    }
+
+    @Override
+    public void giveUp(SpillingMap map, DiskException cause) {
+        listener.onEnded(noRoom(cause));
+    }
+
+    static SqlException noRoom(DiskException cause) {
+        return new SqlException(SqlState.DISK_FULL, "the gateway's disk is full or failing: " + cause.getMessage());
     }
 
     private void subscribe() {

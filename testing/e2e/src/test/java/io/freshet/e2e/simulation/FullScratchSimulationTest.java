@@ -59,6 +59,26 @@ class FullScratchSimulationTest {
         assertThat(run("SELECT count(*) FROM padded")).isEqualTo("2000");
     }
 
+    @Test
+    void aGatewayWithoutRoomForWhatALongTransactionNeedsGoesOn() {
+        run("INSERT INTO a.docs VALUES (0, '')");
+        run("CREATE MATERIALIZED VIEW padded AS SELECT id, repeat('x', 2000) FROM a.docs");
+        SqlClient reader = SqlClient.patient(sim, sql, "gateway-1");
+        assertThat(reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY").state()).isNull();
+        assertThat(reader.run("SELECT count(*) FROM padded").value()).isEqualTo("1");
+        sim.node("gateway-1").disk().refuseMaps();
+        for (int first = 1; first < 2000; first += 20) {
+            run("INSERT INTO a.docs SELECT generate_series(%d, %d)".formatted(first, first + 19));
+            sim.runFor(ofMillis(200));
+        }
+        assertThat(reader.run("SELECT count(*) FROM padded"))
+                .satisfiesAnyOf(
+                        answer -> assertThat(answer.value()).isEqualTo("1"),
+                        answer -> assertThat(answer.state()).isIn("53100", "72000"));
+        assertNeighbourSoonCounts(2001);
+        assertThat(run("SELECT count(*) FROM padded")).isEqualTo("2001");
+    }
+
     private List<SimDisk> fillDisksOf(Role role) {
         List<SimDisk> disks = sim.config().names(role).stream()
                 .map(name -> sim.node(name).disk())

@@ -14,6 +14,7 @@ import io.freshet.mirror.contents.ViewContents;
 import io.freshet.mirror.runs.Space;
 import io.freshet.plan.Catalog;
 import io.freshet.runtime.Env;
+import io.freshet.storage.MapOwner;
 import io.freshet.storage.SpillingMap;
 import io.freshet.store.ViewRef;
 import io.freshet.store.protocol.Feed;
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The mirror's copy of one view. */
-public final class FollowedView {
+public final class FollowedView implements MapOwner {
     private final Env env;
 
     private final ViewRef ref;
@@ -143,7 +144,8 @@ public final class FollowedView {
         return history.byteSize();
     }
 
-    void forEachMap(Consumer<SpillingMap> visitor) {
+    @Override
+    public void forEachMap(Consumer<SpillingMap> visitor) {
         history.forEachMap(visitor);
     }
 
@@ -247,11 +249,15 @@ public final class FollowedView {
 
     private void onProgress() {
         if (allContents().anyMatch(ViewContents::isGivenUp)) {
-            feed.giveUp(this);
-            end(_ -> Space.NO_ROOM, Space.NO_ROOM);
+            endForWantOfRoom();
         } else {
             answerWaiting();
         }
+    }
+
+    void endForWantOfRoom() {
+        feed.giveUp(this);
+        end(_ -> Space.NO_ROOM, Space.NO_ROOM);
     }
 
     void onPiece(RowBatch changes) {

@@ -2,7 +2,12 @@ package io.freshet.mirror.follow;
 
 import io.freshet.mirror.contents.RunMemory;
 import io.freshet.runtime.Env;
+import io.freshet.mirror.runs.Space;
+import io.freshet.runtime.disk.DiskException;
+import io.freshet.storage.MapOwner;
+import io.freshet.storage.SpillingMap;
 import io.freshet.storage.Storage;
+import java.util.function.Consumer;
 import java.time.Duration;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -11,7 +16,7 @@ import java.util.stream.Stream;
  * Shares one loop's part of a mirror's memory among its views: half for their rows, an eighth for what long transactions need, and a
  * quarter for recent steps. The first two spill, and the views with most history give up their oldest steps.
  */
-final class MirrorMemory {
+final class MirrorMemory implements MapOwner {
     private static final Duration PERIOD = Duration.ofSeconds(1);
 
     /** The views are measured whenever this share of the memory has arrived. */
@@ -34,7 +39,18 @@ final class MirrorMemory {
                 () -> views.get().flatMap(FollowedView::allContents).toList());
         this.storage = new Storage(env, () -> limitBytes / 8);
         env.every(PERIOD, this::measure);
-        var _ = storage.watch(visitor -> views.get().forEach(view -> view.forEachMap(visitor)));
+        var _ = storage.watch(this);
+    }
+
+    @Override
+    public void forEachMap(Consumer<SpillingMap> visitor) {
+        views.get().forEach(view -> view.forEachMap(visitor));
+    }
+
+    @Override
+    public void giveUp(SpillingMap map, DiskException cause) {
+        Space.warnOf(cause);
+        views.get().filter(view -> view.owns(map)).findFirst().ifPresent(FollowedView::endForWantOfRoom);
     }
 
     RunMemory rows() {

@@ -48,8 +48,12 @@ public record Space(Env env, long mostHeapBytes) {
     }
 
     static SqlException refusal(DiskException cause) {
-        LOG.warn("A view's rows don't fit in memory, and {}. Make room on this gateway's disk.", cause.getMessage());
+        warnOf(cause);
         return NO_ROOM.toException();
+    }
+
+    public static void warnOf(DiskException cause) {
+        LOG.warn("A view's rows don't fit in memory, and {}. Make room on this gateway's disk.", cause.getMessage());
     }
 
     /** The reader may catch the exception, but the rows are no better for that. A node that starts again fetches them anew. */
