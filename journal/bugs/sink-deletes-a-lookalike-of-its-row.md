@@ -1,7 +1,6 @@
 # A sink deleted a lookalike of its row once the key's column was replaced
 
 **Found by** the developer, by reading [the last fix](sink-presumes-that-a-users-row-is-its-own.md). `bugs/lost/sink-deletes-a-lookalike-once-its-keys-column-is-replaced.py` then showed it.
-A model testing the sinks had found the opposite: with the key's columns renamed and a narrower key, the sink disowned a row.
 
 **How it showed.** A user's row was deleted if it had taken another's place just before the sink's last commit. Any row of the user's was deleted if the new column's default had once been a key.
 
@@ -15,7 +14,7 @@ The sums of columns vouch only for a key of one column, since they don't show wh
 **Rejected, on paper.** A last audit at `DROP SINK`: it reads a big table while the statement waits, and a transaction that began earlier still passes for old.
 Always stopping: the manual's way to change a key's type would then stall, as it once did.
 
-**Test.** `TableIntegrityTest.keepsALookalikeOfItsRowOnceTheKeysColumnIsReplaced` and `knowsItsRowsByTheirTransactionsOnceAWiderKeysColumnsAreRenamed`.
+**Test.** `TableIntegrityTest.keepsALookalikeOfItsRowOnceTheKeysColumnIsReplaced`, which failed before in both cases. `knowsItsRowsByTheirTransactionsOnceAWiderKeysColumnsAreRenamed` guards the other way.
 
 **Cost.** One more hash for each row that is updated or deleted, and one more reading of the table at each repair. Neither was timed.
 After an update of the table's own columns, a rewrite or a dump, the sum is useless until the next load. A sink whose key's column is then replaced stops.

@@ -4,12 +4,12 @@ import io.freshet.core.storage.DiskMap;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.disk.DiskException;
-import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Spills many small maps at once, into one map on disk: a pack. A pack is written once. A member that spills again is
@@ -66,12 +66,16 @@ final class Packs {
     static void spill(Env env, List<SpillingMap> maps, Runnable done, Consumer<DiskException> failed) {
         List<MapImage> images = maps.stream().map(SpillingMap::freeze).toList();
         Disk disk = env.disk();
-        Spills.<List<Spilled>>run(env, () -> write(disk.newMap(), images), spilled -> {
-            for (int slot = 0; slot < maps.size(); slot++) {
-                maps.get(slot).thaw(spilled.get(slot));
-            }
-            done.run();
-        }, failed);
+        Spills.<List<Spilled>>run(
+                env,
+                () -> write(disk.newMap(), images),
+                spilled -> {
+                    for (int slot = 0; slot < maps.size(); slot++) {
+                        maps.get(slot).thaw(spilled.get(slot));
+                    }
+                    done.run();
+                },
+                failed);
     }
 
     private static List<Spilled> write(DiskMap pack, List<MapImage> images) {

@@ -11,9 +11,9 @@ import io.freshet.runtime.Env;
 import io.freshet.runtime.Pool;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.disk.DiskException;
-import java.util.function.Consumer;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -292,7 +292,8 @@ public final class SpillingMap implements RowMap {
         List<Layer> layers = present == null && below.spilled != null ? List.of(Layer.of(whole)) : below.frozen;
         Disk disk = env.disk();
         Pool pool = env.pool();
-        Spills.<Spilled>run(env,
+        Spills.<Spilled>run(
+                env,
                 () -> {
                     Spilled.Files target = present != null && !shared
                             ? present.files()
@@ -310,7 +311,8 @@ public final class SpillingMap implements RowMap {
                 spilled -> {
                     thaw(spilled);
                     done.run();
-                }, failed);
+                },
+                failed);
     }
 
     /** Starts a spill: later changes go to a new layer. Returns all that lies under it. */

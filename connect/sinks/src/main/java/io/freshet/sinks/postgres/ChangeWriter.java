@@ -146,7 +146,8 @@ final class ChangeWriter {
                 statements.add(with + tally(null, present));
             }
         } else {
-            String changed = change(operation, "given", match) + " RETURNING " + (operation == Operation.DELETE ? oldHashes : hashes);
+            String changed = change(operation, "given", match) + " RETURNING "
+                    + (operation == Operation.DELETE ? oldHashes : hashes);
             statements.add(with
                     + switch (operation) {
                         case DELETE -> tally(changed, null);

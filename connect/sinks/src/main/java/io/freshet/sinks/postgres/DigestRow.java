@@ -202,13 +202,22 @@ final class DigestRow {
      * @param written how many rows this transaction has inserted or updated
      * @param formerWriters the sum of {@link #WRITER} over those that it has updated or deleted
      */
-    void add(Digest gained, long written, BigDecimal formerWriters, ViewVersion version) throws SQLException, TargetException {
+    void add(Digest gained, long written, BigDecimal formerWriters, ViewVersion version)
+            throws SQLException, TargetException {
         Write write = new Write(
                 "UPDATE " + table()
                         + " SET moment = ?, row_count = row_count + ?, key_sum = key_sum + ?, value_sum = value_sum + ?,"
                         + " column_sums = ARRAY(SELECT had + coalesce(more, 0) FROM unnest(column_sums, ?::numeric[]) sums(had, more)),"
- + " writer_sum = writer_sum + ? * " + THIS_WRITER + " - ? WHERE table_name = ?",
-                List.of(version.moment(), gained.rows(), gained.keys(), gained.values(), gained.columnsAsText(), written, formerWriters, name),
+                        + " writer_sum = writer_sum + ? * " + THIS_WRITER + " - ? WHERE table_name = ?",
+                List.of(
+                        version.moment(),
+                        gained.rows(),
+                        gained.keys(),
+                        gained.values(),
+                        gained.columnsAsText(),
+                        written,
+                        formerWriters,
+                        name),
                 1);
         if (!connection.write(write)) {
             throw ProgressRow.moved();

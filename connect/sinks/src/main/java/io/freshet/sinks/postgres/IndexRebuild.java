@@ -40,7 +40,8 @@ record IndexRebuild(String drop, String create) {
      *
      * @param differing what follows its FROM: the new version {@code s} of each row {@code t} that it changes
      */
-    static boolean around(String update, String differing, TargetTable table, TargetConnection connection) throws SQLException {
+    static boolean around(String update, String differing, TargetTable table, TargetConnection connection)
+            throws SQLException {
         List<IndexRebuild> rebuilds = connection.query(
                 OF_INDEXES,
                 row -> new IndexRebuild(row.getString(1), row.getString(2)),

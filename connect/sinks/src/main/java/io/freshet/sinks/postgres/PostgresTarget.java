@@ -301,7 +301,9 @@ public final class PostgresTarget implements Target {
         Claimed claim = Check.notNull(claimed, "a claim");
         var _ = attempt(() -> {
             claim.session().progress().verify(claim.table().layout(), false);
-            if (stray instanceof StrayRow left && !left.isStillIn(claim.table(), claim.session().connection())) {
+            StrayRow left = stray;
+ if (left != null
+                    && !left.isStillIn(claim.table(), claim.session().connection())) {
                 throw TableAudit.changedByOthers();
             }
             if (isLoaded) {

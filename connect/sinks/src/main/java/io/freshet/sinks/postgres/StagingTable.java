@@ -146,8 +146,10 @@ final class StagingTable {
         String key = list(survey.table().key(), ", ", Column::name);
         List<StrayRow> found = connection.query(
                 "SELECT ROW(" + key + ")::text, " + StrayRow.IDENTITY + " FROM " + rows + " LIMIT 1",
-                row -> new StrayRow(TableEvidence.FOREIGN_ROWS + ". One has (" + key + ")=" + row.getString(1), row.getString(2)));
-        String doubt = found.isEmpty() ? "" : survey.evidence().doubt(survey.table().view());
+                row -> new StrayRow(
+                        TableEvidence.FOREIGN_ROWS + ". One has (" + key + ")=" + row.getString(1), row.getString(2)));
+        String doubt =
+                found.isEmpty() ? "" : survey.evidence().doubt(survey.table().view());
         return found.stream().findFirst().map(stray -> new StrayRow(stray.refusal() + doubt, stray.identity()));
     }
 
@@ -155,8 +157,7 @@ final class StagingTable {
     private static String withRepeated(String rows, TargetTable table) {
         return """
                 %1$s t WHERE (t.tableoid, t.ctid) IN (SELECT t.tableoid, t.ctid FROM %2$s UNION ALL SELECT part, place FROM
-                  (SELECT tableoid AS part, ctid AS place, row_number() OVER (PARTITION BY %3$s) AS n FROM %1$s) numbered WHERE n > 1)"""
-                .formatted(table.quoted(), rows, list(table.key(), ", ", Column::name));
+                  (SELECT tableoid AS part, ctid AS place, row_number() OVER (PARTITION BY %3$s) AS n FROM %1$s) numbered WHERE n > 1)""".formatted(table.quoted(), rows, list(table.key(), ", ", Column::name));
     }
 
     /** An index checks row by row. So rows trade the values of a unique column only if they, or the index, are taken out and put back. */

@@ -10,7 +10,8 @@ import java.sql.SQLException;
  */
 record StrayRow(String refusal, String identity) {
     /** Gives the {@link #identity} of a row {@code t}. */
-    static final String IDENTITY = "format('t.tableoid = %L AND t.ctid = %L AND t.xmin = %L', t.tableoid, t.ctid, t.xmin)";
+    static final String IDENTITY =
+            "format('t.tableoid = %L AND t.ctid = %L AND t.xmin = %L', t.tableoid, t.ctid, t.xmin)";
 
     boolean isStillIn(TargetTable table, TargetConnection connection) throws SQLException {
         return connection.hasRows(table.quoted() + " t WHERE " + identity);

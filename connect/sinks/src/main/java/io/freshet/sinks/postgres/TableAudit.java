@@ -37,7 +37,12 @@ final class TableAudit {
     private volatile long dueAt = System.nanoTime();
 
     /** @param hasStrays whether rows under other keys are known of, and so left out */
-    TableAudit(TableSession session, SinkDef.Table destination, TargetTable table, boolean hasStrays, Connector connector) {
+    TableAudit(
+            TableSession session,
+            SinkDef.Table destination,
+            TargetTable table,
+            boolean hasStrays,
+            Connector connector) {
         this.hasStrays = hasStrays;
         this.destination = destination;
         this.session = session;
@@ -101,7 +106,11 @@ final class TableAudit {
         reader.connection().execute("LOCK TABLE " + table.quoted() + " IN ACCESS SHARE MODE");
         boolean isEqual = reader.patiently(() -> {
             long began = System.nanoTime();
-            boolean matches = reader.digests().matchesRows(table.layout(), DigestRow.Subject.of(table), hasStrays ? reader.keys().has(table.keyHash()) : "true");
+            boolean matches = reader.digests()
+                    .matchesRows(
+                            table.layout(),
+                            DigestRow.Subject.of(table),
+                            hasStrays ? reader.keys().has(table.keyHash()) : "true");
             dueAt = System.nanoTime() + REST * (System.nanoTime() - began);
             return matches;
         });

@@ -56,7 +56,7 @@ record TableEvidence(
                             && (isOnlyRekeyed()
                                     || !session.keys().lacksARow(written(view).hash())))
                     || (!hasSameColumns && hasSameKeys())
- || session.connection().holds(session.digests().hasSameWriters(layout));
+                    || session.connection().holds(session.digests().hasSameWriters(layout));
             authorship = isUnwritten ? Authorship.SINKS : unproven(view);
         }
         return new Survey(last, authorship, null);

@@ -32,7 +32,8 @@ record WrittenRows(TableSession session, TableLayout layout, DigestRow.Subject t
                 ? session.digests().hasSameKeys(layout, then)
                 : session.digests().hasSameValues(layout, then, left);
         // The sums of several columns don't show which values went together.
-        if ((hasKey || (key.size() == 1 && left.containsAll(key))) && session.connection().holds(isUnchanged)) {
+        if ((hasKey || (key.size() == 1 && left.containsAll(key)))
+                && session.connection().holds(isUnchanged)) {
             return isUnchanged;
         }
         return hasKey && !then.keyFits(layout) && tellsRowsApart(then.key())
@@ -65,15 +66,15 @@ record WrittenRows(TableSession session, TableLayout layout, DigestRow.Subject t
                 .map(column -> "min(%1$s) = max(%1$s)".formatted(Digest.hashOf(List.of(column))))
                 .collect(joining(" OR "));
         return !session.connection()
-                .hasRows("%s t HAVING (%s) AND count(DISTINCT %s) < count(*)".formatted(layout.quoted(), isUniform, hash));
+                .hasRows("%s t HAVING (%s) AND count(DISTINCT %s) < count(*)"
+                        .formatted(layout.quoted(), isUniform, hash));
     }
 
     /** Those that have kept their types, and the key's whatever theirs. */
     private List<String> columnsLeft() {
         return then.columns().stream()
                 .filter(column -> then.fit(List.of(column), layout)
-                        || (key.contains(column)
-                                && layout.attribute(column).isPresent()))
+                        || (key.contains(column) && layout.attribute(column).isPresent()))
                 .toList();
     }
 

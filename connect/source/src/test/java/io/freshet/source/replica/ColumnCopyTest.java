@@ -74,7 +74,9 @@ class ColumnCopyTest {
                     Slice.of(new RowBuilder().addWord(id)),
                     Slice.of(new RowBuilder().addText("row").addWord(id)));
         }
-        map.spill(sim.tool("replica"), () -> {}, failure -> { throw failure; });
+        map.spill(sim.tool("replica"), () -> {}, failure -> {
+            throw failure;
+        });
         sim.runUntil(() -> map.ownFiles() != null);
         return Objects.requireNonNull(map.ownFiles());
     }

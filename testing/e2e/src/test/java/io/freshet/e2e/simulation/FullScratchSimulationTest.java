@@ -64,7 +64,9 @@ class FullScratchSimulationTest {
         run("INSERT INTO a.docs VALUES (0, '')");
         run("CREATE MATERIALIZED VIEW padded AS SELECT id, repeat('x', 2000) FROM a.docs");
         SqlClient reader = SqlClient.patient(sim, sql, "gateway-1");
-        assertThat(reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY").state()).isNull();
+        assertThat(reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY")
+                        .state())
+                .isNull();
         assertThat(reader.run("SELECT count(*) FROM padded").value()).isEqualTo("1");
         sim.node("gateway-1").disk().refuseMaps();
         for (int first = 1; first < 2000; first += 20) {

@@ -169,11 +169,13 @@ class TableIntegrityTest {
                   $$ BEGIN INSERT INTO updates VALUES (current_query()); RETURN NEW; END $$;
                 CREATE TRIGGER note_update BEFORE UPDATE ON beside FOR EACH ROW EXECUTE FUNCTION note_update()"""));
         try (SinkTrial.Churn _ = trial.churn("beside")) {
-            eventually(() -> assertThat(target("SELECT 1 FROM updates WHERE statement !~ 'freshet_stage'")).isNotEmpty());
+            eventually(() -> assertThat(target("SELECT 1 FROM updates WHERE statement !~ 'freshet_stage'"))
+                    .isNotEmpty());
         }
         eventually(() -> target("DELETE FROM beside WHERE k = 2"));
         eventually(() -> assertThat(target("SELECT v FROM beside")).contains("v2", "precious"));
-        assertThat(target("SELECT frontier FROM freshet_progress WHERE table_name = 'beside'")).containsOnlyNulls();
+        assertThat(target("SELECT frontier FROM freshet_progress WHERE table_name = 'beside'"))
+                .containsOnlyNulls();
         target("DELETE FROM beside WHERE k = -1");
         awaitEqual("beside");
     }
@@ -333,7 +335,8 @@ class TableIntegrityTest {
                 "UPDATE freshet_digests SET moment = moment WHERE table_name = '" + name + "'",
                 "ALTER TABLE " + name + " DROP k, ADD k " + column);
         trial.sql(sink(name));
-        eventually(() -> assertThat(trial.sql("SELECT name FROM freshet.sinks WHERE frontier IS NOT NULL OR waiting_for ~ 'no sink wrote'"))
+        eventually(() -> assertThat(trial.sql(
+                        "SELECT name FROM freshet.sinks WHERE frontier IS NOT NULL OR waiting_for ~ 'no sink wrote'"))
                 .contains(name));
         assertThat(target("SELECT own FROM " + name)).contains("precious");
         trial.awaitReason(name, "the key's columns have changed");
@@ -352,7 +355,10 @@ class TableIntegrityTest {
         trial.change(name, new Random(1));
         trial.sql("DELETE FROM orders." + name + " WHERE k = 4");
         trial.awaitEqual(name, () -> rowsOf(name + " t(k, v)"));
-        trial.sql("DROP SINK " + name, "DELETE FROM orders." + name + " WHERE k = 3", "REFRESH MATERIALIZED VIEW " + name);
+        trial.sql(
+                "DROP SINK " + name,
+                "DELETE FROM orders." + name + " WHERE k = 3",
+                "REFRESH MATERIALIZED VIEW " + name);
         target("ALTER TABLE %1$s RENAME a TO k; ALTER TABLE %1$s RENAME b TO v".formatted(name));
         trial.sql(sink(name));
         awaitEqual(name);
@@ -596,7 +602,8 @@ class TableIntegrityTest {
     void letsRowsTradeValuesUnderEveryForeignKeyThatHasNothingToDo() throws Exception {
         target("CREATE TABLE referred (k int PRIMARY KEY, v text NOT NULL UNIQUE)");
         createSink("referred", 3);
-        String keys = "SELECT concat(conrelid::regclass, conname, pg_get_constraintdef(oid)) FROM pg_constraint WHERE confrelid = 'referred'::regclass ORDER BY 1";
+        String keys =
+                "SELECT concat(conrelid::regclass, conname, pg_get_constraintdef(oid)) FROM pg_constraint WHERE confrelid = 'referred'::regclass ORDER BY 1";
         List<String> before = target("""
                 CREATE TABLE parted (v text REFERENCES referred (v)) PARTITION BY LIST (v); CREATE TABLE of_parted PARTITION OF parted DEFAULT;
                 CREATE TABLE unchecked AS SELECT 'none' AS v; ALTER TABLE unchecked ADD FOREIGN KEY (v) REFERENCES referred (v) NOT VALID;

@@ -1,14 +1,14 @@
 package io.freshet.mirror.follow;
 
 import io.freshet.mirror.contents.RunMemory;
-import io.freshet.runtime.Env;
 import io.freshet.mirror.runs.Space;
+import io.freshet.runtime.Env;
 import io.freshet.runtime.disk.DiskException;
 import io.freshet.storage.MapOwner;
 import io.freshet.storage.SpillingMap;
 import io.freshet.storage.Storage;
-import java.util.function.Consumer;
 import java.time.Duration;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
