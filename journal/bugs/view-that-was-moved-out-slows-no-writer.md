@@ -24,4 +24,4 @@ It mends the first case. In the second both promises fail: the view is never lev
 **Test.** `PaceTest.aViewThatWasMovedOutSlowsWritersUnlessItIsHopeless`.
 
 **Cost.** Writers that 0.4.0 left alone can now be slowed to a fortieth of their rate.
-A model testing this saw, in one run of three, another table of the source cut from 78 to 8 rows a second while the view still lost ground. That was not traced.
+A model testing this saw, in one run of three, another table of the source cut from 78 to 8 rows a second while the view still lost ground. [That is fixed](slow-view-holds-up-tables-that-it-does-not-read.md).

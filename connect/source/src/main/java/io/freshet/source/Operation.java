@@ -15,7 +15,16 @@ public sealed interface Operation {
         return statementBytes() + argumentBytes();
     }
 
-    /** The part of that which all runs of one statement share. */
+    /** The table whose rows it changes, if any. */
+    default @Nullable TableDef written() {
+        return switch (this) {
+            case Change change -> change.write().table();
+            case Load load -> load.table();
+            case Read _, Drop _, Alter _, Fence _ -> null;
+        };
+    }
+
+    /** The part of {@link #byteSize} which all runs of one statement share. */
     default long statementBytes() {
         return switch (this) {
             case Change change -> Weights.of(change.write());

@@ -4,25 +4,28 @@ import io.freshet.controller.client.ControllerClient;
 import io.freshet.controller.protocol.Watch;
 import io.freshet.core.Moment;
 import io.freshet.mirror.Mirror;
+import io.freshet.plan.Plan;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.store.ViewStatus;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Slows down the writers of a source while one of its views reports that it can't keep up with them. */
+/** Slows down the writers of a view's tables while it reports that it can't keep up with them. */
 public final class Throttle {
     private static final Logger LOG = LoggerFactory.getLogger(Throttle.class);
     private static final Duration TICK = Duration.ofMillis(500);
@@ -30,9 +33,17 @@ public final class Throttle {
 
     private record Overrun(ViewDef view, boolean wasMovedOut) {}
 
-    private record Lag(long nanos, boolean wasMovedOut) {
-        static final Comparator<Lag> URGENCY =
-                Comparator.comparing(Lag::wasMovedOut).reversed().thenComparingLong(Lag::nanos);
+    /** That of the worst of some views, with the tables that they read. */
+    private record Lag(long nanos, boolean wasMovedOut, Set<Long> tables) {
+        /** Views that were moved out count only while no other is overrun. */
+        Lag and(Lag other) {
+            if (wasMovedOut != other.wasMovedOut) {
+                return wasMovedOut ? other : this;
+            }
+            Set<Long> both = new HashSet<>(tables);
+            both.addAll(other.tables);
+            return new Lag(Math.max(nanos, other.nanos), wasMovedOut, both);
+        }
     }
 
     private final Env env;
@@ -80,11 +91,30 @@ public final class Throttle {
             ViewStatus status = statuses.get(each.view().id());
             Moment published = status == null ? null : status.published();
             if (published != null) {
-                Lag lag = new Lag(TimeUnit.MILLISECONDS.toNanos(controller.lagMillis(published)), each.wasMovedOut());
-                each.view().sources().forEach(source -> lags.merge(source, lag, BinaryOperator.maxBy(Lag.URGENCY)));
+                Lag lag = new Lag(
+                        TimeUnit.MILLISECONDS.toNanos(controller.lagMillis(published)),
+                        each.wasMovedOut(),
+                        tablesUnder(each.view()));
+                each.view().sources().forEach(source -> lags.merge(source, lag, Lag::and));
             }
         }
         paces.forEach((source, pace) -> adjust(source, pace, lags.get(source)));
+    }
+
+    private Set<Long> tablesUnder(ViewDef top) {
+        Set<Long> tables = new HashSet<>();
+        Set<Long> seen = new HashSet<>();
+        for (Queue<ViewDef> views = new ArrayDeque<>(List.of(top)); !views.isEmpty(); ) {
+            Plan plan = views.remove().plan();
+            plan.find(Plan.TableScan.class)
+                    .forEach(scan -> tables.add(scan.table().id()));
+            for (Plan.ViewScan scan : plan.find(Plan.ViewScan.class)) {
+                if (seen.add(scan.viewId())) {
+                    controller.catalog().view(scan.viewId()).ifPresent(views::add);
+                }
+            }
+        }
+        return tables;
     }
 
     private void adjust(String source, Pace pace, @Nullable Lag lag) {
@@ -92,9 +122,9 @@ public final class Throttle {
         if (lag == null) {
             pace.relax(env.nanoTime());
         } else if (lag.wasMovedOut()) {
-            pace.tightenUnlessHopeless(env.nanoTime(), lag.nanos());
+            pace.tightenUnlessHopeless(env.nanoTime(), lag.nanos(), lag.tables());
         } else {
-            pace.tighten(env.nanoTime(), lag.nanos());
+            pace.tighten(env.nanoTime(), lag.nanos(), lag.tables());
         }
         if (pace.isLimited() && !wasLimited) {
             LOG.warn(

@@ -10,6 +10,7 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
+import io.freshet.gateway.limit.Pace;
 import io.freshet.gateway.query.Constants;
 import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.statement.Planned;
@@ -107,8 +108,14 @@ final class PreparedCommit {
                     return false;
                 }
             }
-            return requests.getLast() instanceof Frontend.Sync
-                    && !cluster.pace(source()).isLimited();
+            if (!(requests.getLast() instanceof Frontend.Sync)) {
+                return false;
+            }
+            Pace pace = cluster.pace(source());
+            return !pace.isLimited()
+                    || changes.stream()
+                            .noneMatch(
+                                    change -> pace.slows(change.write().table().id()));
         }
 
         private Frontend.Request next(Iterator<Frontend.Request> ahead) {
@@ -180,7 +187,13 @@ final class PreparedCommit {
         }
 
         private void succeed(TransactionResult.Done done, long startNanos) {
-            cluster.pace(source()).committed(answer(done.effects(), changes.size()));
+            answer(done.effects(), changes.size());
+            Pace pace = cluster.pace(source());
+            for (int i = 0; i < changes.size(); i++) {
+                pace.committed(
+                        changes.get(i).write().table().id(),
+                        done.effects().get(i).count());
+            }
             cluster.meters().commits().record(cluster.env().nanoTime() - startNanos, TimeUnit.NANOSECONDS);
             if (done.position() != TransactionResult.NO_POSITION) {
                 session.settings.recordCommit(source(), done.position());
@@ -211,17 +224,14 @@ final class PreparedCommit {
             failure = mayRead ? error : Refusals.withoutRows(error);
         }
 
-        /** Writes the replies to the first statements, and gives the number of rows that they changed. */
-        private long answer(List<Effect> effects, int statements) {
-            long rows = 0;
+        /** Writes the replies to the first statements. */
+        private void answer(List<Effect> effects, int statements) {
             for (int i = 0; i < statements; i++) {
-                long count = effects.get(i).count();
                 begin(i);
                 Backend.commandComplete(
-                        session.output.buffer(), Writes.tag(changes.get(i).write(), count));
-                rows += count;
+                        session.output.buffer(),
+                        Writes.tag(changes.get(i).write(), effects.get(i).count()));
             }
-            return rows;
         }
 
         private void begin(int statement) {

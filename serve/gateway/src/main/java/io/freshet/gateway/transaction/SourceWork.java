@@ -27,6 +27,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What one transaction does at the sources' primaries: writes to one of them, and reads of any. */
@@ -60,8 +61,8 @@ public final class SourceWork {
     private final WriteQueue queue;
     private final Histories histories;
 
-    /** The rows that the writes answered so far have changed. */
-    private long changedRows;
+    /** The rows that the writes answered so far have changed, by their tables' ids. */
+    private final Map<Long, Long> changedRows = new TreeMap<>();
 
     private List<Operation.Fence> holding = List.of();
     private Consumer<Operation.Fence> onHeld = _ -> {};
@@ -294,15 +295,30 @@ public final class SourceWork {
             transaction(target).identify(id);
         }
         Pace pace = cluster.pace(target);
-        long expected = changedRows + queue.operations().size();
-        long wait = pace.book(cluster.env().nanoTime(), expected);
+        long expected = slowedRows(pace) + (pace.isLimited() ? slowedWritesInQueue(pace) : 0);
+        long wait = expected == 0 ? 0 : pace.book(cluster.env().nanoTime(), expected);
         return (wait == 0 ? Futures.done() : job.sleep(Duration.ofNanos(wait)))
                 .thenCompose(_ -> commitNow(job, implicit))
                 .thenApply(position -> {
-                    pace.committed(changedRows);
-                    var _ = pace.book(cluster.env().nanoTime(), Math.max(0, changedRows - expected));
+                    changedRows.forEach(pace::committed);
+                    var _ = pace.book(cluster.env().nanoTime(), Math.max(0, slowedRows(pace) - expected));
                     return position;
                 });
+    }
+
+    private long slowedRows(Pace pace) {
+        long rows = 0;
+        for (Map.Entry<Long, Long> table : changedRows.entrySet()) {
+            rows += pace.slows(table.getKey()) ? table.getValue() : 0;
+        }
+        return rows;
+    }
+
+    private long slowedWritesInQueue(Pace pace) {
+        return queue.operations().stream()
+                .flatMap(operation -> Stream.ofNullable(operation.written()))
+                .filter(table -> pace.slows(table.id()))
+                .count();
     }
 
     private CompletableFuture<Long> commitNow(Job job, boolean implicit) {
@@ -407,9 +423,10 @@ public final class SourceWork {
     private void account(List<Operation> operations, TransactionResult result, boolean ended) {
         if (result instanceof TransactionResult.Done done) {
             for (int i = 0; i < operations.size(); i++) {
-                changedRows += operations.get(i) instanceof Operation.Read
-                        ? 0
-                        : done.effects().get(i).count();
+                TableDef table = operations.get(i).written();
+                if (table != null) {
+                    changedRows.merge(table.id(), done.effects().get(i).count(), Long::sum);
+                }
             }
         }
         if (!ended) {

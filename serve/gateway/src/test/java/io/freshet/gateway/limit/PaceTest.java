@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -12,16 +13,45 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PaceTest {
     private static final long TICK_NANOS = 500_000_000;
     private static final long STEP_NANOS = 100_000;
+    private static final long TABLE = 1;
+    private static final long OTHER_TABLE = 2;
 
     @ParameterizedTest
     @CsvSource({"0.5, true", "0.1, true", "0.01, false", "0, false"})
     void aViewThatWasMovedOutSlowsWritersUnlessItIsHopeless(double shareThatItTakes, boolean isSlowed) {
         Pace pace = new Pace();
         for (long now = 0; now < 400 * TICK_NANOS && !pace.isLimited(); now += TICK_NANOS) {
-            pace.committed(5000);
-            pace.tightenUnlessHopeless(now, (long) (now * (1 - shareThatItTakes)));
+            pace.committed(TABLE, 5000);
+            pace.tightenUnlessHopeless(now, (long) (now * (1 - shareThatItTakes)), Set.of(TABLE));
         }
         assertThat(pace.isLimited()).isEqualTo(isSlowed);
+    }
+
+    @Test
+    void aTableThatTheViewDoesNotReadIsNeitherSlowedNorCounted() {
+        Pace pace = new Pace();
+        long now = 0;
+        for (; !pace.isLimited() && now < 400 * TICK_NANOS; now += TICK_NANOS) {
+            pace.committed(TABLE, 100);
+            pace.committed(OTHER_TABLE, 5000);
+            pace.tighten(now, now / 2, Set.of(TABLE));
+        }
+        assertThat(pace.slows(TABLE)).isTrue();
+        assertThat(pace.slows(OTHER_TABLE)).isFalse();
+        var _ = pace.book(now, 100);
+        assertThat(Duration.ofNanos(pace.book(now, 1))).isGreaterThan(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void writersAreLetGoOnceAViewThatWasMovedOutLosesGroundThoughTheyAreSlowed() {
+        Pace pace = new Pace();
+        long lastSlowed = -1;
+        for (long now = 0; now < 400 * TICK_NANOS; now += TICK_NANOS) {
+            pace.committed(TABLE, pace.isLimited() ? 1000 : 5000);
+            pace.tightenUnlessHopeless(now, now / 2, Set.of(TABLE));
+            lastSlowed = pace.isLimited() ? now : lastSlowed;
+        }
+        assertThat(lastSlowed).isBetween(0L, 60 * TICK_NANOS);
     }
 
     /** A writer that could commit 10,000 rows a second, to a view that gets through a fifth of that. */
@@ -35,7 +65,7 @@ class PaceTest {
         long now = 0;
         for (; now < 600 * TICK_NANOS; now += STEP_NANOS) {
             if (now >= nextCommit) {
-                pace.committed(1);
+                pace.committed(TABLE, 1);
                 unreflected.add(now);
                 written++;
                 nextCommit = now + pace.book(now, 1);
@@ -46,7 +76,7 @@ class PaceTest {
             long lag = unreflected.isEmpty() ? 0 : now - unreflected.getFirst();
             worstLateLag = now > 400 * TICK_NANOS ? Math.max(worstLateLag, lag) : 0;
             if (now % TICK_NANOS == 0 && lag > 4 * TICK_NANOS) {
-                pace.tighten(now, lag);
+                pace.tighten(now, lag, Set.of(TABLE));
             } else if (now % TICK_NANOS == 0) {
                 pace.relax(now);
             }
