@@ -27,6 +27,10 @@ The same model showed that sums alone had vouched for a user's row, where the co
 **What is left.** Without evidence the sink stops, and names the row, though it may be its own: `hang/sink-without-history-stops-at-a-row-that-the-last-release-wrote.py`. That stays open, and can't be closed:
 a row of a later transaction of 0.4.0 and a user's row differ in nothing that PostgreSQL keeps. A user's retyping that loses detail, as from `timestamp` to `date`, stops it likewise at rows that have left the view.
 
+`testing/checker/probes/sink-twins.py` shows that. It makes the open script's table beside a twin in which a user wrote the doubtful row, and finds the same rows, places, commands and order of transactions in both.
+The cluster has the same views for both, so a last idea fails too: to let another view vouch, if it equalled the table at its frontier. That would pass the script, and delete what a user had filled in from that view.
+`waiting_for` now says that 0.4.0 may have written the row.
+
 **Test.** `TableIntegrityTest.keepsARowThatTookAnothersPlaceWhileTheKeysColumnsChanged` and `aNewViewKeepsAnOldRowOfAnothersInATableThatHasNoDigest`.
 
 **Cost.** The server takes one more hash for each value that a sink writes. That was not timed.
