@@ -302,8 +302,7 @@ public final class PostgresTarget implements Target {
         var _ = attempt(() -> {
             claim.session().progress().verify(claim.table().layout(), false);
             StrayRow left = stray;
- if (left != null
-                    && !left.isStillIn(claim.table(), claim.session().connection())) {
+            if (left != null && !left.isStillIn(claim.table(), claim.session().connection())) {
                 throw TableAudit.changedByOthers();
             }
             if (isLoaded) {
