@@ -205,13 +205,13 @@ class FollowedBindingTest {
             xml | k::text              | concat(k)
             xml | ARRAY[k]::varchar[]  | ARRAY[k]::text
             xml | quote_literal(k)     | format('%L', k)
-            box | ARRAY[k]::text       | ARRAY[k]::text[]
-            box | concat(array_agg(k)) | array_to_string(array_agg(k), ';')
+            odd | ARRAY[k]::text       | ARRAY[k]::text[]
+            odd | concat(array_agg(k)) | array_to_string(array_agg(k), ';')
             """)
     void aTextThatIsNotTheServersIsRefused(String type, String refused, String taken) {
         SqlType opaque = SqlType.of(TypeKind.OPAQUE)
                 .withDetail(new TypeDetail.Opaque(
-                        "pg_catalog", type, false, false, null, type.equals("box") ? true : null));
+                        "pg_catalog", type, false, false, null, type.equals("odd") ? true : null));
         catalog = catalog.apply(new CatalogChange.CreateTable(table(20, "things", opaque, Upstream.Heirs.NONE)));
 
         assertThatThrownBy(() -> bind("SELECT " + refused + " FROM shop.things"))

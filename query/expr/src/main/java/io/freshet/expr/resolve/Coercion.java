@@ -135,6 +135,9 @@ final class Coercion {
                     SqlState.CANNOT_COERCE,
                     "cannot cast type " + typed.type().withoutModifier() + " to " + type.withoutModifier());
         }
+        if (!type.isArray() && DelimitedArrays.include(typed.type())) {
+            return cast(DelimitedArrays.textOf(typed), target, context);
+        }
         Exactness.checkCast(typed.type(), type);
         return folded(inZone(new Expr.Cast(
                 Encodings.guardCast(conventions.encoding(), typed, type),

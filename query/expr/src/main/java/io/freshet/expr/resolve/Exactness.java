@@ -76,8 +76,6 @@ final class Exactness {
     static void checkTypes(String name, List<Expr> arguments) {
         if (name.equals("quote_literal") || name.equals("quote_nullable")) {
             arguments.forEach(argument -> checkCast(argument.type(), SqlType.TEXT));
-        } else if (name.equals("concat") || name.equals("concat_ws") || name.equals("format")) {
-            arguments.forEach(argument -> checkOutput(argument.type()));
         }
         if (onlyCarries(name, arguments)) {
             return;
@@ -97,9 +95,8 @@ final class Exactness {
 
     /** PostgreSQL's cast of {@code xml} gives the stored text, with a declaration that the server never sends. */
     static void checkCast(SqlType from, SqlType to) {
-        if (from.isArray() != to.isArray()) {
-            checkOutput(from);
-        } else if (from.scalar().detail() instanceof TypeDetail.Opaque type
+        if (from.isArray() == to.isArray()
+                && from.scalar().detail() instanceof TypeDetail.Opaque type
                 && type.schema().equals("pg_catalog")
                 && type.name().equals("xml")
                 && CAST_FROM_XML.contains(to.scalar().kind())) {
@@ -108,16 +105,6 @@ final class Exactness {
                     "casting xml to " + to.scalar().withoutModifier()
                             + " is not supported, since PostgreSQL does not send"
                             + " a document's declaration: concat(value) gives its text without that");
-        }
-    }
-
-    private static void checkOutput(SqlType type) {
-        if (type.isArray()
-                && type.scalar().detail() instanceof TypeDetail.Opaque element
-                && element.hasOwnDelimiter() != null) {
-            throw new SqlException(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    "the text of an array of " + element.name() + " is not supported: use array_to_string");
         }
     }
 

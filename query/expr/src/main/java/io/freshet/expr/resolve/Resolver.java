@@ -407,7 +407,7 @@ public final class Resolver {
 
     private Expr call(String written, String name, List<Expr> given) {
         List<Expr> arguments = Exactness.onlyCarries(name, given)
-                ? given
+                ? DelimitedArrays.asWrittenBy(name, given, coercion)
                 : given.stream().map(Coercion::computable).toList();
         Expr caseless = new CitextCalls(this).rewrite(name, arguments);
         if (caseless != null) {

@@ -93,6 +93,8 @@ SELECT mac, count(pt), count(DISTINCT kv), count(DISTINCT both_::text) FROM $.t 
 SELECT id, (SELECT count(*) FROM $.hosts h WHERE h.mac = t.mac AND t.pt IS NOT NULL), lag(pt) OVER (ORDER BY id) FROM $.t
 SELECT id, pt <-> point(id, 1), pt[0], pt::box, pt::point, polygon '((0,0),(1,0),(1,2))' @> pt FROM $.t WHERE pt ~= '(1,2)' OR pt <@ circle(point(0, 3), id)
 SELECT id, jsonb_path_exists(doc, (chr(36) || '.name ' || chr(63) || ' (@ like_regex "^[[:upper:]]")')::jsonpath) FROM $.t
+SELECT id, ARRAY[frame, NULL, frame]::text, ARRAY[frame, frame]::varchar(14), concat(ARRAY[frame, frame], id), quote_nullable(ARRAY[frame, frame]) FROM $.frames
+SELECT array_agg(frame ORDER BY id)::text, (array_agg(frame) FILTER (WHERE id < 0))::text, format('%L', (array_agg(frame))[9:]) FROM $.frames
 0A000 SELECT id FROM $.t WHERE pt << '(1,2)'
 0A000 SELECT id FROM $.t WHERE mac = '08-00-2B-01-02-03'
 0A000 SELECT id FROM $.t WHERE both_ = both_

@@ -41,3 +41,5 @@ SELECT setseed(0.5);
 CALL fill(1, 150);
 INSERT INTO accounts VALUES ('ANN@x.com', 'ann@x.COM', 'high', 'Århus'), ('éva@X.com', 'ÉVA@x.com', 'low', 'amy');
 INSERT INTO hosts SELECT DISTINCT mac, net, p FROM t WHERE (mac, net, p) IS NOT NULL;
+CREATE TABLE frames (id int PRIMARY KEY, frame box);
+INSERT INTO frames VALUES (1, '(1,2),(0,-0.5)'), (2, NULL), (3, '(1e30,Infinity),(3,4)');
