@@ -22,14 +22,17 @@ public record LostRights(Catalog before, Catalog after) {
         return roles().anyMatch(this::loses) || (!ordinaryRoles().isEmpty() && changesWhatIsUsedBy(ordinaryRoles()));
     }
 
-    /** The names, without their schemas, of what is dropped, renamed, replaced or given away. None if no role needs a right. */
+    /** The names, without their schemas, of what is dropped, renamed, replaced or given away. */
     public Set<String> changedNames() {
-        return ordinaryRoles().isEmpty()
-                ? Set.of()
-                : changed().stream()
-                        .flatMap(id -> Stream.concat(before.object(id).stream(), after.object(id).stream()))
-                        .map(CatalogObject::name)
-                        .collect(Collectors.toSet());
+        return changed().stream()
+                .flatMap(id -> Stream.concat(before.object(id).stream(), after.object(id).stream()))
+                .map(CatalogObject::name)
+                .collect(Collectors.toSet());
+    }
+
+    /** Whether it does any of that, while some role needs a right. */
+    public boolean changesAny() {
+        return !ordinaryRoles().isEmpty() && !changedNames().isEmpty();
     }
 
     /** Whether it does any of that to something which this earlier catalog has too. */

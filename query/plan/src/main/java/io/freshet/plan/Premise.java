@@ -25,6 +25,7 @@ public sealed interface Premise extends CatalogChange
                 Premise.HasProperty,
                 Premise.HasNoDependents,
                 Premise.HasNoOtherUsers,
+                Premise.FoundNothingNamed,
                 EarlierCatalog.Guard {
     boolean holdsIn(Catalog catalog);
 
@@ -143,6 +144,21 @@ public sealed interface Premise extends CatalogChange
         @Override
         public String subject() {
             return "what depends on it";
+        }
+    }
+
+    /** A statement had nothing to do for want of these names, without their schemas. An earlier try of it may have taken them away. */
+    @Tag(117)
+    @Since(6)
+    record FoundNothingNamed(List<String> names) implements Premise {
+        @Override
+        public boolean holdsIn(Catalog catalog) {
+            return true;
+        }
+
+        @Override
+        public String subject() {
+            return String.join(", ", names);
         }
     }
 

@@ -91,6 +91,12 @@ final class CatalogSpread {
     void await(List<CatalogChange> changes, long version, Consumer<List<String>> then) {
         if (changes.isEmpty()) {
             then.accept(List.of());
+        } else if (changes.getFirst() instanceof Premise.FoundNothingNamed(List<String> names)) {
+            whenEnforced(
+                    names.stream()
+                            .map(name -> narrowedNames.getOrDefault(name, 0L))
+                            .reduce(firstVersion, Math::max),
+                    then);
         } else if (revoke(changes)
                 || (narrowedAt >= version && !changes.stream().allMatch(CatalogSpread::takesNothing))) {
             whenEverywhere(version, () -> whenEnforced(Math.min(version, narrowedAt), then));
@@ -102,7 +108,7 @@ final class CatalogSpread {
     private boolean mayRepeatAnUnheardOne(LostRights change) {
         return lacking(firstVersion).isEmpty()
                 ? !narrowedNames.isEmpty() && change.changedNames().stream().anyMatch(narrowedNames::containsKey)
-                : !change.changedNames().isEmpty();
+                : change.changesAny();
     }
 
     /** These wait even if they change nothing, since they may be a second try. A role that they make has nothing to lose. */

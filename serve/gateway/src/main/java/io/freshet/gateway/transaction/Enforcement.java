@@ -1,5 +1,6 @@
 package io.freshet.gateway.transaction;
 
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
@@ -14,8 +15,11 @@ import io.freshet.plan.access.Roles;
 import io.freshet.sql.bound.Bound;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Keeps a transaction's client from taking a right for gone that a gateway still honours. A statement that took one away stands even if
@@ -25,15 +29,43 @@ public final class Enforcement {
     private static final Pattern MAY_NARROW = Pattern.compile(
             "(ALTER|DROP) (TABLE|(MATERIALIZED )?VIEW|FUNCTION|SCHEMA|OWNED)|CREATE (VIEW|FUNCTION)|REASSIGN OWNED|DROP SOURCE");
 
+    private static final Pattern DROP_BY_NAME = Pattern.compile("DROP (TABLE|(MATERIALIZED )?VIEW|SCHEMA)");
+
     /** The controller waits for the gateways at any revocation, even that of a role which doesn't exist. */
     private static final CatalogChange WAIT = new CatalogChange.ChangeRole(new RoleChange.Drop(Long.MIN_VALUE));
 
-    private boolean mayBeSecondTry;
+    /** The names that statements have looked for in vain. */
+    private final Set<String> missed = new TreeSet<>();
+
+    /** Whether one has had nothing to do for another reason. */
+    private boolean mayRepeatAny;
 
     Enforcement() {}
 
     public void note(Bound.Define define, Catalog catalog) {
-        mayBeSecondTry |= define.changes().stream().allMatch(Premise.class::isInstance)
+        if (mayBeSecondTry(define, catalog)) {
+            List<String> names = namesMissedBy(define);
+            missed.addAll(names);
+            mayRepeatAny |= names.isEmpty() || ClusterVersion.spoken() < 6;
+        }
+    }
+
+    private static List<String> namesMissedBy(Bound.Define define) {
+        if (!DROP_BY_NAME.matcher(define.tag()).matches()) {
+            return List.of();
+        }
+        return define.premises().stream()
+                .flatMap(premise -> switch (premise) {
+                    case Premise.NameMeans relation ->
+                        Stream.of(relation.name().schema(), relation.name().name());
+                    case Premise.SchemaMeans schema -> Stream.of(schema.name());
+                    default -> Stream.<String>empty();
+                })
+                .toList();
+    }
+
+    private static boolean mayBeSecondTry(Bound.Define define, Catalog catalog) {
+        return define.changes().stream().allMatch(Premise.class::isInstance)
                 && define.notices().stream().noneMatch(notice -> notice.endsWith("already exists, skipping"))
                 && MAY_NARROW.matcher(define.tag()).matches()
                 && catalog.roles().all().stream().anyMatch(role -> !role.superuser() && role.id() != Roles.PUBLIC.id());
@@ -45,11 +77,12 @@ public final class Enforcement {
      * @param unreached the gateways that may still honour a right which this commit has taken away, or a name that it has passed on
      */
     CompletableFuture<Done> require(Cluster cluster, Job job, List<String> unreached) {
-        if (!mayBeSecondTry || !unreached.isEmpty()) {
+        if ((!mayRepeatAny && missed.isEmpty()) || !unreached.isEmpty()) {
             return requireNone(unreached);
         }
+        CatalogChange wait = mayRepeatAny ? WAIT : new Premise.FoundNothingNamed(List.copyOf(missed));
         List<String> still = new ArrayList<>();
-        return Futures.attempt(() -> Definitions.changeCatalog(cluster, job, List.of(WAIT), null, still::addAll))
+        return Futures.attempt(() -> Definitions.changeCatalog(cluster, job, List.of(wait), null, still::addAll))
                 .handle((_, failure) -> failure == null || !still.isEmpty() ? still : List.of("some gateway"))
                 .thenCompose(Enforcement::requireNone);
     }

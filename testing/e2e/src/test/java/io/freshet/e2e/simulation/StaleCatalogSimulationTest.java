@@ -97,6 +97,11 @@ class StaleCatalogSimulationTest {
         assertThat(admin.run("ALTER TABLE a.t ADD COLUMN IF NOT EXISTS id int").state())
                 .isNull();
         assertThat(admin.run("DROP VIEW older").state()).isEqualTo("40003");
+        assertThat(admin.run("DROP VIEW IF EXISTS unmade, older").state()).isEqualTo("40003");
+        for (String kind : List.of("TABLE", "VIEW", "MATERIALIZED VIEW", "SCHEMA")) {
+            assertThat(admin.run("DROP " + kind + " IF EXISTS unmade CASCADE").state())
+                    .isNull();
+        }
         assertThat(admin.run("CREATE VIEW own AS SELECT 1").state()).isNull();
         assertThat(admin.run("DROP VIEW own").state()).isNull();
 
