@@ -2,6 +2,7 @@ package io.freshet.expr.function;
 
 import io.freshet.core.ClusterVersion;
 import io.freshet.expr.Expr;
+import io.freshet.expr.value.Spellings;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,9 @@ public final class Builtins {
 
     /** Whether a text can be read as the type of the NULL that comes with it. */
     public static final String READABLE = "$readable";
+
+    /** A text as a cast to the type of the NULL that comes with it needs it. */
+    public static final String RESPELLED = "$respelled@" + Spellings.SINCE;
 
     /** The sum of two floats, which overflows to an infinity. */
     public static final String UNCHECKED_SUM = "$unchecked_sum";

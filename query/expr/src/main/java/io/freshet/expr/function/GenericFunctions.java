@@ -4,7 +4,10 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Exprs;
+import io.freshet.expr.value.ArrayValues;
 import io.freshet.expr.value.Numerics;
+import io.freshet.expr.value.Spellings;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Functions of any type. */
@@ -20,13 +23,24 @@ final class GenericFunctions {
         library.takingNulls("least(anyelement...) anyelement", a -> extreme(a, -1));
         library.takingNulls("num_nulls(any...) int4", a -> Datum.of(nulls(a)));
         library.takingNulls("num_nonnulls(any...) int4", a -> Datum.of(a.count() - nulls(a)));
-        library.takingNulls(Builtins.READABLE + "(text, any) bool", a -> a.isNull(0) ? Datum.NULL : isReadable(a));
+        library.takingNulls(
+                Builtins.READABLE + "(text, any) bool", a -> a.isNull(0) ? Datum.NULL : isReadable(a, () -> a.text(0)));
+        library.takingNulls(
+                Builtins.READABLE + "@" + Spellings.SINCE + "(text, any) bool",
+                a -> a.isNull(0) ? Datum.NULL : isReadable(a, () -> Spellings.respell(a.text(0), a.type(1))));
+        library.takingNulls(
+                Builtins.RESPELLED + "(anyelement, any) anyelement",
+                a -> !a.isNull(0) && a.type(0).isArray()
+                        ? ArrayValues.map(
+                                a.get(0),
+                                text -> Spellings.respell(text, a.type(1).scalar()))
+                        : Spellings.respell(a.get(0), a.type(1)));
     }
 
     /** What Freshet can't tell, or would exceed a limit to tell, stays an error. */
-    private static Datum isReadable(Arguments a) {
+    private static Datum isReadable(Arguments a, Supplier<String> text) {
         try {
-            a.valueType(1).parse(a.text(0));
+            a.valueType(1).parse(text.get());
             return Datum.TRUE;
         } catch (SqlException e) {
             if (!e.state().isDataException() && e.state() != SqlState.SYNTAX_ERROR) {

@@ -9,7 +9,9 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeDetail;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.eval.Evaluator;
+import io.freshet.expr.function.Builtins;
 import io.freshet.expr.value.Ascii;
+import io.freshet.expr.value.Spellings;
 import io.freshet.expr.value.Times;
 import java.util.ArrayList;
 import java.util.List;
@@ -140,9 +142,19 @@ final class Coercion {
         }
         Exactness.checkCast(typed.type(), type);
         return folded(inZone(new Expr.Cast(
-                Encodings.guardCast(conventions.encoding(), typed, type),
+                Encodings.guardCast(conventions.encoding(), respelled(typed, type), type),
                 type,
                 context == CastContext.EXPLICIT && type.hasModifier())));
+    }
+
+    private Expr respelled(Expr operand, SqlType type) {
+        if (!Spellings.matterTo(type) || !operand.type().scalar().kind().isString()) {
+            return operand;
+        }
+        return folded(new Expr.Call(
+                Builtins.RESPELLED,
+                List.of(operand, Exprs.nullOf(type)),
+                operand.type().withoutModifier()));
     }
 
     /** A followed column of shapes or paths as values, in place of their text. */

@@ -10,6 +10,7 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeDetail;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.value.ArrayValues;
+import io.freshet.expr.value.Spellings;
 import io.freshet.expr.value.ValueType;
 import java.util.List;
 import java.util.Objects;
@@ -70,7 +71,7 @@ public record Conventions(
                 return type.isArray() ? ArrayValues.map(value, renamed) : renamed.apply(value);
             }
         }
-        return ValueType.of(type.inZone(zone)).parse(text);
+        return ValueType.of(type.inZone(zone)).parse(Spellings.matterTo(type) ? Spellings.respell(text, type) : text);
     }
 
     /** The type of a value that is made from nothing that has a collation or a currency. */

@@ -83,11 +83,19 @@ final class SpecialForms {
                 argument.type().scalar().detail() instanceof TypeDetail.Named
                         ? Exprs.text(argument.type().withoutModifier().toString())
                         : new Expr.Literal(Datum.of(argument.type().oid()), SqlType.of(TypeKind.REGTYPE));
-            // A type's name casts to it.
-            default ->
-                PostgresCatalog.categoryOf(name).isPresent()
-                        ? resolver.cast(argument, SqlType.named("pg_catalog." + name, List.of()), CastContext.EXPLICIT)
-                        : null;
+            default -> PostgresCatalog.categoryOf(name).isPresent() ? castTo(name, argument) : null;
         };
+    }
+
+    /** A type's name casts to it. Where there is no such cast, it is a function's name. */
+    private @Nullable Expr castTo(String name, Expr argument) {
+        try {
+            return resolver.cast(argument, SqlType.named("pg_catalog." + name, List.of()), CastContext.EXPLICIT);
+        } catch (SqlException e) {
+            if (e.state() != SqlState.CANNOT_COERCE) {
+                throw e;
+            }
+            return null;
+        }
     }
 }

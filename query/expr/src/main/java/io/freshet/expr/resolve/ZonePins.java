@@ -61,7 +61,7 @@ public final class ZonePins {
     private boolean mayReadChangedZone(Expr node, @Nullable String zone) {
         boolean parses = node instanceof Expr.Cast
                 || (node instanceof Expr.Call call
-                        && (call.name().equals("to_timestamp") || call.name().equals(Builtins.READABLE)));
+                        && (call.name().equals("to_timestamp") || call.name().startsWith(Builtins.READABLE)));
         boolean hasInstants = Stream.concat(node.children().stream(), Stream.of(node))
                 .anyMatch(each -> each.type().holdsInstants());
         return hasInstants

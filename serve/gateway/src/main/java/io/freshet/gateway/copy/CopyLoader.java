@@ -13,6 +13,7 @@ import io.freshet.expr.Expr;
 import io.freshet.expr.Serial;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
+import io.freshet.expr.value.Spellings;
 import io.freshet.expr.value.ValueType;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.TableDef;
@@ -202,7 +203,7 @@ public final class CopyLoader {
         try {
             return binary
                     ? target.type.receive(Arrays.copyOfRange(fields.bytes(), start, start + length))
-                    : target.type.parse(fields.bytes(), start, length);
+                    : Spellings.read(target.column.type(), target.type, fields.bytes(), start, length);
         } catch (SqlException e) {
             SqlError error = e.error();
             String text = fields.text(target.field);

@@ -13,6 +13,7 @@ import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.eval.Bindings;
+import io.freshet.expr.value.Spellings;
 import io.freshet.expr.value.ValueType;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
@@ -181,6 +182,6 @@ record ViewRequest(
         return new Expr.Compare(
                 Comparison.EQUAL,
                 new Expr.Column(column, type),
-                new Expr.Literal(ValueType.of(plain).parse(text, 0, text.length), plain));
+                new Expr.Literal(Spellings.read(plain, ValueType.of(plain), text, 0, text.length), plain));
     }
 }

@@ -4,6 +4,7 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.value.Spellings;
 import io.freshet.expr.value.ValueType;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
@@ -163,7 +164,9 @@ final class ExtendedProtocol {
         if (value == null) {
             return Datum.NULL;
         }
-        return binary ? ValueType.of(type).receive(value) : ValueType.of(type).parse(value, 0, value.length);
+        return binary
+                ? ValueType.of(type).receive(value)
+                : Spellings.read(type, ValueType.of(type), value, 0, value.length);
     }
 
     private @Nullable List<ColumnDef> columns(PreparedStatement prepared) {

@@ -231,3 +231,12 @@ SELECT sind(30), cosd(60), tand(45), tand(90), cotd(0), asind(0.5), acosd(-0.5),
 SELECT t, pg_input_is_valid(t, 'integer'), pg_input_is_valid(t, 'numeric(3, 1)'), pg_input_is_valid(t, 'varchar(3)'), pg_input_is_valid(t, 'date'), pg_input_is_valid(t, 'int[]'), pg_input_is_valid(t, 'jsonb'), pg_input_is_valid(t, 'timestamp with time zone'), pg_input_is_valid(t, 'uuid'), pg_input_is_valid(t, 'jsonpath'), pg_input_is_valid(t, 'point') FROM (VALUES ('12'), ('100.5'), ('n/a'), ('2027-02-30'), ('2027-01-08'), ('{1}'), ('1,2'), ('9999999999'), (''), (NULL)) v(t)
 SELECT pg_input_is_valid('1', 'nosuch')
 SELECT pg_input_is_valid('1', 'int, 1')
+SELECT t, pg_input_is_valid(t, 'oid'), pg_input_is_valid(t, 'float4'), pg_input_is_valid(t, 'float8'), pg_input_is_valid(t, 'cidr'), pg_input_is_valid(t, 'inet'), pg_input_is_valid('{' || t || '}', 'float8[]') FROM unnest(ARRAY['1_000', '0o17', '08', '0x', '0x1f', ' 0x1f ', '0x_1', '0x.', '0x1p', '0x1p200', '0x1p-2000', '0x0p-2000', '0x123456789', '-nan', 'nan(1)', 'nan(']) t
+SELECT t::float4, t::varchar::float8, ARRAY[t, NULL]::float8[], ('{NULL,' || t || '}')::float4[] FROM unnest(ARRAY['0x1f', ' -0X1.8p1', '0x.8', '-0x0', '0x1d', '+NaN', 'inf', '1.5', NULL]) t
+SELECT t::cidr FROM unnest(ARRAY['0x1f', '0xc0a8', '0xa/8', '0xe0', '0XC0A80001']) t
+SELECT '0x1f'::float8, '{0x10,null}'::float4[], '0xc0a8'::cidr, '010'::oid, '0x1f'::oid
+SELECT '1_000'::oid
+SELECT t::oid FROM unnest(ARRAY['0o17']) t
+SELECT t::float4 FROM unnest(ARRAY['0x1p200']) t
+SELECT circle(point(1, 2))
+SELECT date(true)
