@@ -10,8 +10,10 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnUse;
 import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.Rights;
 import io.freshet.plan.Twins;
 import io.freshet.plan.ViewDef;
+import io.freshet.plan.access.Privilege;
 import io.freshet.sql.ast.Command;
 import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.bound.Bound;
@@ -77,6 +79,45 @@ class StoredQueriesTest {
                         .plan()
                         .reads(copy.view("select").orElseThrow().id()))
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "COMMENT ON TABLE s.log IS 'as it is'",
+                "ALTER TABLE s.log OWNER TO bob; ALTER SCHEMA team OWNER TO bob",
+                "GRANT DELETE ON s.log TO bob; ALTER TABLE s.log OWNER TO bob",
+                "ALTER TABLE s.log OWNER TO freshet; ALTER TABLE s.log OWNER TO ana"
+            })
+    void anExportKeepsWhatWasRevokedFromOwners(String later) {
+        String made = "CREATE ROLE ana; CREATE ROLE bob; CREATE SCHEMA team AUTHORIZATION ana;"
+                + " CREATE TABLE s.log (id int PRIMARY KEY); ALTER TABLE s.log OWNER TO ana";
+        Catalog revoked = run(run(made), """
+                REVOKE DELETE ON s.log FROM ana; REVOKE CREATE ON SCHEMA team FROM ana;
+                ALTER DEFAULT PRIVILEGES FOR ROLE ana REVOKE UPDATE ON TABLES FROM ana""");
+        assertThat(rightsOf("ana", run(made))).isEqualTo("true true true true []");
+        assertThat(rightsOf("ana", revoked)).isEqualTo("true false true false [UPDATE]");
+
+        Catalog original = run(revoked, later);
+        Catalog copy =
+                run(String.join("\n", Export.of(original, SystemObjects.NONE).whole()));
+        for (String role : List.of("ana", "bob")) {
+            assertThat(rightsOf(role, copy)).isEqualTo(rightsOf(role, original));
+        }
+    }
+
+    private static String rightsOf(String name, Catalog catalog) {
+        long role = catalog.roles().find(name).orElseThrow().id();
+        long log = catalog.table("s", "log").orElseThrow().id();
+        long team = catalog.schemaNamed("team").orElseThrow();
+        Rights rights = catalog.rights();
+        return "%s %s %s %s %s"
+                .formatted(
+                        rights.allows(role, Privilege.INSERT, log),
+                        rights.allows(role, Privilege.DELETE, log),
+                        rights.allows(role, Privilege.USAGE, team),
+                        rights.allows(role, Privilege.CREATE, team),
+                        rights.renounced(role));
     }
 
     @Test

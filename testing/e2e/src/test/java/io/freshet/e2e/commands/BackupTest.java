@@ -73,7 +73,9 @@ class BackupTest {
                             ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO crew; ALTER DATABASE freshet SET search_path = team;
                             CREATE FUNCTION twice(int) RETURNS int RETURN 2 * $1; CREATE MATERIALIZED VIEW low AS TABLE shop.items;
                             CREATE VIEW middle AS SELECT twice(id) FROM low; CREATE MATERIALIZED VIEW top AS TABLE middle;
-                            ALTER TABLE top SET SCHEMA team; COMMENT ON VIEW middle IS 'doubled'""").succeeded();
+                            ALTER TABLE top SET SCHEMA team; COMMENT ON VIEW middle IS 'doubled';
+                            ALTER TABLE shop.items OWNER TO crew; REVOKE DELETE ON shop.items FROM crew;
+                            REVOKE CREATE ON SCHEMA team FROM crew; ALTER DEFAULT PRIVILEGES FOR ROLE crew REVOKE UPDATE ON TABLES FROM crew""").succeeded();
             String exported = cluster.freshet("export").succeeded();
             cluster.freshet("backup", "--to", backup).succeeded();
             cluster.freshet("down").succeeded();
@@ -83,6 +85,7 @@ class BackupTest {
             try {
                 assertThat(Program.freshet("export", "--dir", dir).succeeded()).isEqualTo(exported);
                 assertThat(cluster.psql("TABLE top").succeeded()).isEqualTo("8");
+                assertThat(exported).contains("REVOKE DELETE", "REVOKE CREATE", "REVOKE UPDATE");
             } finally {
                 Program.freshet("down", "--dir", dir).succeeded();
             }
