@@ -194,6 +194,9 @@ class RenewalTest {
                 "id = 1 OR NULL = (SELECT max(x) FROM s.old)",
                 "(SELECT max(x) FROM s.old) + 1 > NULL::int",
                 "id = 1 OR (SELECT max(x)::text FROM s.old) LIKE NULL",
+                "id = 1 OR (SELECT max(x) FROM s.old) > nullif(1, 1)",
+                "id = 1 OR (SELECT max(x) FROM s.old) = CASE WHEN false THEN 1 END + id",
+                "id = 1 OR EXISTS (TABLE s.old) = (upper(NULL) = 'A')",
                 "(id <> 2 * NULL::int - (SELECT max(x) FROM s.old)) IS NULL"
             })
     void aComparisonWithNullMayNameWhatHasBeenDroppedThoughThePlanChanges(String condition) {

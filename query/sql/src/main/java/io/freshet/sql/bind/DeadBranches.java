@@ -5,6 +5,7 @@ import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
+import io.freshet.expr.eval.Evaluator;
 import io.freshet.plan.Plan;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.ast.Expression;
@@ -71,9 +72,16 @@ final class DeadBranches {
 
     /** A comparison with NULL is NULL, whatever its other side was. */
     Expr operator(Scope scope, Expression.Operator written, Supplier<Expr> operator) {
-        return References.isLenient(context) && hasNullOperand(written, COMPARISONS)
-                ? inCondition(scope, written, operator, _ -> Exprs.nullOf(SqlType.BOOLEAN))
-                : operator.get();
+        if (!References.isLenient(context) || !COMPARISONS.contains(written.symbol())) {
+            return operator.get();
+        }
+
+        return inCondition(scope, written, operator, error -> {
+            if (written.operands().stream().noneMatch(this::isNull)) {
+                throw error;
+            }
+            return Exprs.nullOf(SqlType.BOOLEAN);
+        });
     }
 
     /** @param type its type, as far as the text tells it */
@@ -117,18 +125,28 @@ final class DeadBranches {
         }
     }
 
-    private static boolean hasNullOperand(Expression.Operator operator, Set<String> symbols) {
-        return symbols.contains(operator.symbol())
-                && operator.operands().stream().anyMatch(DeadBranches::isNull);
+    private boolean isNull(Expression expression) {
+        return switch (expression) {
+            case Expression.Cast cast -> isNull(cast.operand());
+            case Expression.Operator operator
+            when ARITHMETIC.contains(operator.symbol()) ->
+                operator.operands().stream().anyMatch(this::isNull);
+            default -> foldsToNull(expression);
+        };
     }
 
-    private static boolean isNull(Expression expression) {
-        return switch (expression) {
-            case Expression.Null _ -> true;
-            case Expression.Cast cast -> isNull(cast.operand());
-            case Expression.Operator operator -> hasNullOperand(operator, ARITHMETIC);
-            default -> false;
-        };
+    /** It is bound apart and with no columns in sight, so that trying leaves no trace, and nothing in it is tried in turn. */
+    private boolean foldsToNull(Expression expression) {
+        try {
+            Context apart = new Context(context);
+            Expr bound = new ExpressionBinder(apart, Scope.root(Clause.DEFAULT)).bind(expression);
+            // A name that it finds there may be a namesake's.
+            return apart.premises.stream().allMatch(premise -> premise.found().isEmpty())
+                    && Evaluator.fold(bound) instanceof Expr.Literal literal
+                    && literal.value().isNull();
+        } catch (SqlException _) {
+            return false;
+        }
     }
 
     /** No view reads a system relation, so each scan of one stands for an operand. */
