@@ -3,6 +3,8 @@
 
 /** A gateway that is paused or cut off says nothing. A healthy one sends something every second. */
 const SILENCE_MS = 1500;
+/** A busy machine that gave a login no longer than a silence might never finish one. */
+const LOGIN_MS = 5000;
 
 const login = document.getElementById("login");
 const tell = (id, text) => {
@@ -31,8 +33,8 @@ async function get(url, signal) {
 
 async function follow(gateway) {
   const silence = new AbortController();
-  const startAlarm = () => setTimeout(() => silence.abort(), SILENCE_MS);
-  let alarm = startAlarm();
+  const startAlarm = (ms) => setTimeout(() => silence.abort(), ms);
+  let alarm = startAlarm(LOGIN_MS);
   const query = new URLSearchParams({ "freshet.after": frontier });
   const response = await get(`${gateway}/views/open_tickets/changes?${query}`, silence.signal);
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
@@ -41,7 +43,7 @@ async function follow(gateway) {
   let pending = "";
   for (let read = await reader.read(); !read.done; read = await reader.read()) {
     clearTimeout(alarm);
-    alarm = startAlarm();
+    alarm = startAlarm(SILENCE_MS);
     const events = (pending + read.value).split("\n\n");
     pending = events.pop();
     for (const [kind, data] of events.map((event) => event.split("\ndata: "))) {

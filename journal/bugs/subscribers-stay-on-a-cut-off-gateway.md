@@ -17,3 +17,12 @@ In the script, silences were as short as 1.39 s. A gateway that lost the control
 | End the stream with an error | A gateway that is only starved would do so too. |
 
 **Test.** `CutOffGatewaySimulationTest`. Its case that loses the controller first failed without the fix. The short silence shows only in the script.
+
+## Clients that are late
+
+Script: `promise/late-cursor-stays-on-a-cut-off-gateway`. Found by a model reading the fix.
+
+A cursor that was between two `FETCH`es missed the silence altogether. It now runs only while the client waits, which also covers a stream whose socket is full.
+**Test.** `aCursorThatWasNotFetchingGetsItsSilenceWhenItDoes`.
+
+**Open:** `promise/late-reader-stays-on-a-cut-off-gateway`. A gateway can't see when a stream's client reads. Only a longer silence or an error would reach one that is late, and both break the promise of a notice each second. Neither was built.

@@ -350,6 +350,10 @@ public final class Feed implements AutoCloseable {
     private void checkLag() {
         long now = cluster.env().nanoTime();
         boolean clientIsWaiting = reader == null ? ready.isAwaited() : drained;
+        if (!clientIsWaiting) {
+            // It would not notice a silence.
+            spokeAt = now;
+        }
         if (keepsSilent(now) || now - noticedAt < NOTICE_GAP_NANOS || !clientIsWaiting) {
             return;
         }

@@ -15,11 +15,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CutOffGatewaySimulationTest {
     private final Scenario scenario = new Scenario(1);
     private final Simulation sim = scenario.sim;
+    private final SqlGateways gateways;
     private final List<SqlClient> subscribers = new ArrayList<>();
 
     CutOffGatewaySimulationTest() {
         scenario.loaded = false;
-        SqlGateways gateways = new SqlGateways(scenario);
+        gateways = new SqlGateways(scenario);
         gateways.run("CREATE TABLE a.item (n int PRIMARY KEY); CREATE MATERIALIZED VIEW items AS TABLE a.item");
         gateways.run("TABLE items");
         // Their lines come at different times in each second.
@@ -43,6 +44,20 @@ class CutOffGatewaySimulationTest {
                     .filteredOn(gap -> sim.elapsed().minus(gap.getLast()).toSeconds() < 5)
                     .anyMatch(gap -> gap.getLast().minus(gap.getFirst()).toMillis() > 1500);
         }
+    }
+
+    @Test
+    void aCursorThatWasNotFetchingGetsItsSilenceWhenItDoes() {
+        SqlClient late = SqlClient.patient(sim, gateways, "gateway-2").waiting(Duration.ofMinutes(1));
+        assertThat(late.run("DECLARE c CURSOR FOR SUBSCRIBE items; FETCH 1 c").state())
+                .isNull();
+        cutOff("gateway-2");
+
+        late.heardAt.clear();
+        late.query("FETCH 100 c; FETCH 100 c", _ -> {});
+        sim.runFor(Duration.ofSeconds(5));
+        assertThat(late.heardAt.stream().gather(Gatherers.windowSliding(2)))
+                .anyMatch(gap -> gap.getLast().minus(gap.getFirst()).toMillis() > 1500);
     }
 
     @Test
