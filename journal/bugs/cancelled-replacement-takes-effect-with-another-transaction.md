@@ -14,4 +14,4 @@ and so does the commit after more DDL. Making views again under another's reques
 
 **Cost.** Drafts are derived twice more for each preview of a shared switch. Not timed.
 
-**Left**, by reading. In a marked preview, the system views may show the other's pending query.
+What this left was [fixed later](replacements-fail-for-their-neighbours.md).

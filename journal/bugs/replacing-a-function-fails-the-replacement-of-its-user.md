@@ -10,4 +10,4 @@ Script: `promise/replacing-a-function-fails-the-replacement-of-its-user`. Found 
 
 **Test.** `RenamingSimulationTest.aFunctionsReplacementDoesNotOvertakeThatOfItsUser`.
 
-**Left**, by reading. A request that is made between that statement and its `COMMIT` is still overtaken. A premise can't tell it from one that the transaction itself has prepared.
+What this left was [fixed later](replacements-fail-for-their-neighbours.md).

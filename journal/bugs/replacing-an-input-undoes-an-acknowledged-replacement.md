@@ -17,4 +17,4 @@ No change of the catalog has a new meaning, and no released log has a `RequireDe
 
 **Cost.** One small change for each reader. Not timed.
 
-**Left**, by reading. If the reader's replacement is still pending at the commit, it is overtaken, and gets `55000`.
+What this left was [fixed later](replacements-fail-for-their-neighbours.md).

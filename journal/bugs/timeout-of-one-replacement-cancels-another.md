@@ -15,7 +15,6 @@ a switch that has happened. If the catalog refuses, since the others need the ca
 
 **Cost.** One more change of the catalog when the first is refused.
 
-**Left**, by reading. A request that joins the switch while the cancel is on its way gets `40001`. One that replaces the cancelled view itself in that time, in a shared switch, gets `55000`.
-A definition that needs too much memory, or that a `CASCADE` reaches, still fails every request of its switch. In each case the old definitions stay.
+What this left was [fixed later](replacements-fail-for-their-neighbours.md).
 
 **A wrong guess.** The second test first sent its block as one string and expected `40001`. Such a string is run again too, and rightly got `2BP01`. Its `COMMIT` is now sent apart.

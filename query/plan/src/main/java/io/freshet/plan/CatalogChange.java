@@ -161,7 +161,7 @@ public sealed interface CatalogChange permits Premise, CatalogChange.Step {
     @Tag(80)
     record KeepView(long id, int version) implements Replacing {}
 
-    /** Gives up the replacement that this request or draft is part of, unless it is closing. */
+    /** Gives up the transaction that this request or draft is for, unless it is closing, and any others that can't do without it. */
     @Tag(15)
     record AbandonDrafts(long id, SqlError reason) implements Replacing {}
 

@@ -59,6 +59,16 @@ public final class Replacements {
     public static final SqlError OUTRUN =
             CatalogEdit.changedMeanwhile("a view in the same switch").error();
 
+    /** How requests end that are given up with another transaction's. */
+    public static final SqlError BYSTANDER = new SqlError(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not serialize access because another replacement in the same switch was given up");
+
+    /** For a transaction that would see or use another's pending definitions. */
+    public static final SqlError ENTANGLED = new SqlError(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not serialize access because another session's replacement in the same switch has not taken over");
+
     /** Far more than can end while a gateway waits to hear of one, or repeats its request. */
     private static final int KEPT_ENDINGS = 256;
 
@@ -319,6 +329,13 @@ public final class Replacements {
             throw CatalogEdit.missing(view.name());
         }
         end(earlier -> earlier.view.relation() == view.relation() && earlier.batch == batch, null);
+        if (requestFor(view)
+                        .filter(rival ->
+                                rival.stage == null && !rival.view.sql().equals(view.sql()))
+                        .isPresent()
+                && isTakenAlong(view, current, batch)) {
+            throw beingReplaced(view);
+        }
         overtake(view, "replaced again");
         requests.add(newRequest(view, batch, null));
         if (view.isPlannedAs(current)) {
@@ -326,6 +343,25 @@ public final class Replacements {
             // It needs no new rows, but its labels may have been renamed.
             named.update(current.withMeanings(view.meanings()));
         }
+    }
+
+    /** Whether it has the present query, and is planned again only for something else that its transaction replaces. */
+    private boolean isTakenAlong(ViewDef view, ViewDef current, long batch) {
+        Set<Long> inputs = inputsOf(view).collect(Collectors.toSet());
+        return view.isWrittenAs(current)
+                && !view.isPlannedAs(current)
+                && (!view.words().editions().equals(current.words().editions())
+                        || requests.stream()
+                                .anyMatch(own -> own.batch == batch && inputs.contains(own.view.relation())));
+    }
+
+    /** The refusal of a statement that would overtake a view's pending replacement without naming the view. */
+    public static SqlException beingReplaced(ViewDef view) {
+        return new SqlError(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "could not serialize access because materialized view " + view.name() + " is being replaced",
+                        AFTER_THE_SWITCH)
+                .toException();
     }
 
     /**
@@ -498,16 +534,51 @@ public final class Replacements {
 
     void abandon(long id, SqlError reason) {
         for (List<ViewDef> members : switches()) {
-            boolean meant = members.stream()
-                    .anyMatch(draft -> draft.id() == id
+            ViewDef meant = members.stream()
+                    .filter(draft -> draft.id() == id
                             || requestFor(draft)
                                     .filter(own -> own.view.id() == id)
-                                    .isPresent());
-            if (meant && members.stream().anyMatch(this::isInevitable)) {
+                                    .isPresent())
+                    .findFirst()
+                    .orElse(null);
+            if (meant != null && members.stream().anyMatch(this::isInevitable)) {
                 members.forEach(draft -> closing.add(draft.id()));
-            } else if (meant) {
-                giveUp(members, reason);
+            } else if (meant != null) {
+                giveUpCauseOf(meant, reason);
+                if (!canAllFollow()) {
+                    giveUp(members, BYSTANDER);
+                }
             }
+        }
+    }
+
+    /** If several transactions' requests reach a draft, the last one steps back, and the draft is tried without it. */
+    private void giveUpCauseOf(ViewDef draft, SqlError reason) {
+        Set<Long> reached = new HashSet<>(Set.of(draft.relation()));
+        if (requestFor(draft).isEmpty()) {
+            for (ViewDef each : List.copyOf(drafts()).reversed()) {
+                if (reached.contains(each.relation())) {
+                    inputsOf(each).forEach(reached::add);
+                }
+            }
+        }
+
+        List<Long> batches = requests.stream()
+                .filter(request -> reached.contains(request.view.relation()))
+                .map(Request::batch)
+                .distinct()
+                .toList();
+        if (!batches.isEmpty()) {
+            end(request -> request.batch == batches.getLast(), batches.size() == 1 ? reason : BYSTANDER);
+        }
+    }
+
+    private boolean canAllFollow() {
+        try {
+            var _ = Drafts.derive(named, new ViewNames(requested()), drafts, 0);
+            return true;
+        } catch (SqlException _) {
+            return false;
         }
     }
 

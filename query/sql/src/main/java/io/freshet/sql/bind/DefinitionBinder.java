@@ -1,7 +1,6 @@
 package io.freshet.sql.bind;
 
 import io.freshet.core.Check;
-import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Collated;
@@ -191,12 +190,7 @@ final class DefinitionBinder {
                 .draftOf(planned)
                 .filter(draft -> !draft.sql().equals(planned.sql()))
                 .isPresent()) {
-            throw new SqlError(
-                            SqlState.SERIALIZATION_FAILURE,
-                            "could not serialize access because materialized view " + planned.name()
-                                    + " is being replaced",
-                            Replacements.AFTER_THE_SWITCH)
-                    .toException();
+            throw Replacements.beingReplaced(planned);
         }
         context.premises.add(new Premise.HasDefinition(
                 catalog.beforeSwitch(catalog.viewOfRelation(planned.relation()).orElseThrow())));

@@ -10,6 +10,7 @@ import io.freshet.gateway.settings.Settings;
 import io.freshet.gateway.transaction.Transaction;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogObject;
+import io.freshet.plan.Replacements;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -71,7 +72,15 @@ public record Caller(
     }
 
     Catalog listedCatalog() {
+        requireOwnDefinitions();
         return session == null ? catalog() : transaction.get().listedCatalog().withCommittedViews();
+    }
+
+    /** Fails with 40001 if a listing would show another transaction's pending definitions. */
+    void requireOwnDefinitions() {
+        if (session != null && transaction.get().catalog().borrows()) {
+            throw Replacements.ENTANGLED.toException();
+        }
     }
 
     Catalog catalog() {

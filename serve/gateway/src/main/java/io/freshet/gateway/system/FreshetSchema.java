@@ -57,6 +57,7 @@ final class FreshetSchema {
     }
 
     private static CompletableFuture<List<ViewState>> views(Caller caller, Job job) {
+        caller.requireOwnDefinitions();
         return ViewState.fetch(caller.cluster(), job, caller.user().views(caller.catalog()))
                 .thenApply(states -> states.stream()
                         .map(state ->
@@ -67,6 +68,7 @@ final class FreshetSchema {
     private static CompletableFuture<List<Map.Entry<Integer, String>>> definitions(Caller caller, Job job) {
         Catalog catalog = caller.catalog();
         caller.user().checkSuperuser(catalog, "export the definitions");
+        caller.requireOwnDefinitions();
         return job.offload(() -> Export.of(catalog, SystemCatalog.OBJECTS).whole())
                 .thenApply(all -> IntStream.range(0, all.size())
                         .mapToObj(i -> Map.entry(i + 1, all.get(i)))

@@ -152,14 +152,8 @@ public final class Definitions {
         try {
             apply(remaking);
         } catch (SqlException e) {
-            throw isShared ? entangled() : e;
+            throw isShared ? Replacements.ENTANGLED.toException() : e;
         }
-    }
-
-    private static SqlException entangled() {
-        return new SqlException(
-                SqlState.SERIALIZATION_FAILURE,
-                "could not serialize access because another session's replacement in the same switch has not taken over");
     }
 
     /** The changes suit the replaced views' new definitions, but may drop what the old ones read, or read what they lack. */
@@ -238,7 +232,7 @@ public final class Definitions {
                 .filter(named -> named.id() == view.id())
                 .isPresent();
         if (!isCommitted && visible.borrows()) {
-            throw entangled();
+            throw Replacements.ENTANGLED.toException();
         }
         return isCommitted;
     }
@@ -249,7 +243,7 @@ public final class Definitions {
             throw TableDef.withoutKey();
         }
         if (hasBorrowed) {
-            throw entangled();
+            throw Replacements.ENTANGLED.toException();
         }
         boolean isJoint = !written.tables().isEmpty();
         return sources.settle(job)

@@ -88,10 +88,10 @@ final class PreparedViews {
             long id = requests.getFirst().id();
             requests = List.of();
             var _ = cluster.controller()
-                    .changeCatalog(List.of(new CatalogChange.WithdrawViews(id, ReplacedViews.BYSTANDER)))
+                    .changeCatalog(List.of(new CatalogChange.WithdrawViews(id, Replacements.BYSTANDER)))
                     // Other requests may be unable to do without these.
                     .exceptionallyCompose(_ -> cluster.controller()
-                            .changeCatalog(List.of(new CatalogChange.AbandonDrafts(id, ReplacedViews.BYSTANDER))));
+                            .changeCatalog(List.of(new CatalogChange.AbandonDrafts(id, Replacements.BYSTANDER))));
         }
     }
 

@@ -32,11 +32,6 @@ final class ReplacedViews {
     private static final Duration POLL_PERIOD = Duration.ofMillis(20);
     private static final Duration ABANDON_PATIENCE = Duration.ofMillis(1500);
 
-    /** For another transaction whose requests are given up with this one's. */
-    static final SqlError BYSTANDER = new SqlError(
-            SqlState.SERIALIZATION_FAILURE,
-            "could not serialize access because another replacement in the same switch was cancelled");
-
     private final Cluster cluster;
 
     /** The last request for each relation. */
@@ -142,17 +137,14 @@ final class ReplacedViews {
 
     private CompletableFuture<Done> abandon(SqlError reason) {
         cancellation = reason;
-        List<CatalogChange> wholeSwitch = requests.values().stream()
-                .<CatalogChange>map(request -> new CatalogChange.AbandonDrafts(request.id(), BYSTANDER))
+        List<CatalogChange> own = requests.values().stream()
+                .<CatalogChange>map(request -> new CatalogChange.AbandonDrafts(request.id(), Replacements.BYSTANDER))
                 .toList();
         // The statement's own job has been cancelled already.
         Job job = new Job(cluster.env());
         Timer patience = cluster.env().schedule(ABANDON_PATIENCE, () -> job.cancel(reason));
-        return Futures.attempt(() -> leaveSharedSwitch(job))
-                .handle((_, _) -> isPending())
-                .thenCompose(pending -> pending
-                        ? job.await(cluster.controller().changeCatalog(wholeSwitch))
-                                .thenApply(_ -> Done.DONE)
+        return Futures.attempt(() -> isPending()
+                        ? job.await(cluster.controller().changeCatalog(own)).thenApply(_ -> Done.DONE)
                         : Futures.done())
                 .handle((_, _) -> {
                     patience.cancel();
@@ -161,27 +153,6 @@ final class ReplacedViews {
                     }
                     return Done.DONE;
                 });
-    }
-
-    /**
-     * Gives up only this transaction's requests, if their switch has others too. They are tied, so stating the present definition of
-     * one ends all. The catalog refuses that if the switch is closing or over, or if the others can't do without them.
-     */
-    private CompletableFuture<Done> leaveSharedSwitch(Job job) {
-        Catalog catalog = cluster.catalog();
-        ViewDef request = requests.values().stream()
-                .filter(own -> catalog.replacements().isPending(own.id()))
-                .findFirst()
-                .orElse(null);
-        if (request == null || !isSharedIn(catalog)) {
-            return Futures.done();
-        }
-        ViewDef present = catalog.viewOfRelation(request.relation()).orElseThrow();
-        List<CatalogChange> restating =
-                List.of(new Premise.HasDefinition(present), new CatalogChange.ReplaceView(withNewId(present)));
-        // The controller's answer waits for a fresh moment, so the catalog may tell sooner.
-        return CompletableFuture.anyOf(Definitions.changeCatalog(cluster, job, restating, null), awaitEndings(job))
-                .thenApply(_ -> Done.DONE);
     }
 
     /** The catalog keeps only the latest endings. The requests that had anything to build end last, and all alike. */

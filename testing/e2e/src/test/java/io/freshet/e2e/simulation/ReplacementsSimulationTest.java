@@ -4,9 +4,12 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
 import io.freshet.gateway.cluster.ViewRenewal;
 import io.freshet.gateway.statement.Statements;
 import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.Simulation;
@@ -35,12 +38,13 @@ class ReplacementsSimulationTest {
 
     private final Scenario scenario = new Scenario(1);
     private final Simulation sim = scenario.sim;
+    private final SqlGateways gateways;
     private final SqlClient one;
     private final SqlClient two;
 
     ReplacementsSimulationTest() {
         scenario.loaded = false;
-        SqlGateways gateways = new SqlGateways(scenario);
+        gateways = new SqlGateways(scenario);
         one = SqlClient.patient(sim, gateways, "gateway-1");
         two = SqlClient.patient(sim, gateways, "gateway-2");
         succeed(one, """
@@ -174,6 +178,56 @@ class ReplacementsSimulationTest {
         assertThat(succeed(one, "SELECT count(*) FROM feed")).isEqualTo("0");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {WIDEN_ITEMS, "CREATE OR REPLACE FUNCTION wanted(n int) RETURNS boolean RETURN n > 1"})
+    void norDoesItsCommitOvertakeOneThatIsStillPending(String change) {
+        succeed(one, "CREATE FUNCTION wanted(n int) RETURNS boolean RETURN n > 0; " + FEED + " WHERE wanted(code)");
+        succeed(one, "TABLE feed");
+        succeed(one, "BEGIN; " + change);
+        holdFills();
+        List<SqlClient.Answer> pending = send(two, FEED + " WHERE code = 0");
+
+        List<SqlClient.Answer> commit = send(one, "COMMIT");
+        sim.network().heal();
+        assertThat(await(pending).state()).isNull();
+        assertThat(await(commit).state()).isEqualTo("40001");
+    }
+
+    @Test
+    void aCascadeThatReachesOneRequestLeavesTheOthersOfItsSwitch() {
+        holdFills();
+        List<SqlClient.Answer> reached = send(one, NEGATE_TOTAL + ", other");
+        List<SqlClient.Answer> innocent = send(two, DOUBLE_ITEMS);
+
+        succeed(SqlClient.patient(sim, gateways, "gateway-1"), "DROP MATERIALIZED VIEW other CASCADE");
+        sim.network().heal();
+        assertThat(await(reached).state()).isEqualTo("55000");
+        assertThat(await(innocent).state()).isNull();
+        assertThat(succeed(one, "TABLE total")).isEqualTo("200");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"items, -100", "total, 200"})
+    void aDefinitionThatPassesALimitFailsAlone(String view, String expected) {
+        holdFills();
+        List<SqlClient.Answer> items = send(one, DOUBLE_ITEMS);
+        List<SqlClient.Answer> total = send(two, NEGATE_TOTAL);
+        ViewDef draft = catalog()
+                .replacements()
+                .draftOf(catalog().view(view).orElseThrow())
+                .orElseThrow();
+
+        var _ = sim.node("gateway-1")
+                .instance(Clients.class)
+                .controller()
+                .changeCatalog(List.of(new CatalogChange.AbandonDrafts(
+                        draft.id(), new SqlError(SqlState.PROGRAM_LIMIT_EXCEEDED, "too big"))));
+        assertThat(await(view.equals("items") ? items : total).state()).isEqualTo("54000");
+        sim.network().heal();
+        assertThat(await(view.equals("items") ? total : items).state()).isNull();
+        assertThat(succeed(one, "TABLE total")).isEqualTo(expected);
+    }
+
     @Test
     void aReplacementThatTakesAReaderAlongIsAbortedByATimeout() {
         succeed(one, FEED);
@@ -272,7 +326,13 @@ class ReplacementsSimulationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"TABLE total", "DROP MATERIALIZED VIEW items CASCADE; COMMIT"})
+    @ValueSource(
+            strings = {
+                "TABLE total",
+                "TABLE pg_matviews",
+                "SELECT pg_get_viewdef('total')",
+                "DROP MATERIALIZED VIEW items CASCADE; COMMIT"
+            })
     void aTransactionThatNeedsAPendingReplacementCannotUseIt(String use) {
         var _ = sendInVain(REPLACE + "total AS SELECT sum(code) FROM items");
         succeed(one, "BEGIN; " + REPLACE + "items AS SELECT code FROM a.item");
