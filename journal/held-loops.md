@@ -33,7 +33,7 @@ Only the third was built. Steps are counted and not timed, so a simulation takes
 rows, in a `SELECT`, `UPDATE`, `DELETE ... RETURNING` or `INSERT` on a table or a `SELECT` on a view, the other clients' worst write took 5 to 42 ms (153 ms in
 the first, with cold code), and there was no election.
 
-What is left: a costly value that a key is compared with is still computed on the primary's loop, if it depends on a parameter. A write with a costly
+[The values of keys](bugs/costly-key-holds-the-primarys-loop.md) followed later. What is left: a write with a costly
 condition holds up other writers of its own table, and other long transactions of its source, for as long as it runs.
 
 ## A gateway's first statement

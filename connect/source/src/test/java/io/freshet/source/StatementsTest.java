@@ -12,6 +12,8 @@ import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.ObjLongConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What single statements do. */
 class StatementsTest {
@@ -228,6 +230,29 @@ class StatementsTest {
 
         assertThat(count(busy.commit("DELETE FROM s.accounts WHERE id = 7"))).isEqualTo(1);
         busy.load("accounts", 10_001, 13_000, row);
+
+        assertThat(read).isEmpty();
+        busy.sim.runUntil(() -> !read.isEmpty());
+        assertThat(count(read.getFirst())).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void commitsOvertakeAReadWhoseKeyIsCostly(int column) {
+        SimulatedSource busy = new SimulatedSource(1, SCHEMA);
+        busy.load("accounts", 1, 6000, id -> new long[] {id, id, id});
+        String query = "SELECT * FROM s.accounts WHERE "
+                + busy.sql.table("accounts").columns().get(column).name();
+        for (int scans = 0; scans < 4; scans++) {
+            busy.select(query + " = 1");
+        }
+        busy.sim.runFor(Duration.ofSeconds(2));
+        busy.sim.node(busy.primary()).setOffloadTime(Duration.ofMillis(500));
+        List<TransactionResult> read = busy.startCommit(
+                query + " = (repeat('a', 20000) || (now() < '2000-01-01')::text ~ '(a{1,40}){1,3}true$')::int");
+        busy.sim.runFor(Duration.ofMillis(10));
+
+        assertThat(count(busy.commit("DELETE FROM s.accounts WHERE id = 7"))).isEqualTo(1);
 
         assertThat(read).isEmpty();
         busy.sim.runUntil(() -> !read.isEmpty());

@@ -34,9 +34,9 @@ final class Equalities {
                                 .toList());
     }
 
-    /** The different canonical keys that the columns may have. One with a NULL equals nothing, and is left out. */
-    List<Slice> keys(Bindings bindings) {
-        List<Slice> keys = new ArrayList<>(alternatives.size());
+    /** The values that the columns may have. A NULL equals nothing, and is left out. Any thread may call it. */
+    List<Datum[]> values(Bindings bindings) {
+        List<Datum[]> all = new ArrayList<>(alternatives.size());
         for (Scalar[] alternative : alternatives) {
             Datum[] values = new Datum[alternative.length];
             boolean hasNull = false;
@@ -45,9 +45,16 @@ final class Equalities {
                 hasNull |= values[part].isNull();
             }
             if (!hasNull) {
-                keys.add(encoder.ofValues(values).copy());
+                all.add(values);
             }
         }
+        return all;
+    }
+
+    /** The different canonical keys of those {@link #values}. */
+    List<Slice> keys(List<Datum[]> values) {
+        List<Slice> keys = new ArrayList<>(values.size());
+        values.forEach(each -> keys.add(encoder.ofValues(each).copy()));
         return keys.size() > 1 ? keys.stream().distinct().toList() : keys;
     }
 }

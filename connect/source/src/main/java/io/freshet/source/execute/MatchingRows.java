@@ -42,7 +42,7 @@ abstract class MatchingRows implements Execution {
     @Override
     public boolean advance(Turn turn) {
         if (candidates == null) {
-            candidates = finder.open(inputs.work(), inputs.bindings(), turn);
+            candidates = finder.open(inputs, turn);
             if (candidates == null) {
                 return false;
             }

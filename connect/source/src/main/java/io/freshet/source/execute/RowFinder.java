@@ -2,6 +2,7 @@ package io.freshet.source.execute;
 
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.storage.Slice;
+import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.eval.Bindings;
@@ -23,6 +24,8 @@ final class RowFinder {
     private static final int MAX_INDEX_MATCHES = 32_768;
 
     private record Lookup(LogEntry.IndexedColumn column, Equalities values) {}
+
+    private record Sought(Lookup lookup, List<Datum[]> values) {}
 
     private final Padding padding;
     private final RowFilter filter;
@@ -46,12 +49,17 @@ final class RowFinder {
 
     /** Chooses how to find the rows, and notes the read. Returns null if that can't start in this turn. */
     @Nullable
-    Candidates open(TableWork work, Bindings bindings, Turn turn) {
+    Candidates open(Execution.Inputs inputs, Turn turn) {
+        TableWork work = inputs.work();
+        Bindings bindings = inputs.bindings();
         if (keys != null) {
-            return new Candidates.ByKey(keys.keys(bindings), work::read, padding.backfill().length);
+            return new Candidates.ByKey(
+                    keys.keys(inputs.detour().evaluate(() -> keys.values(bindings))),
+                    work::read,
+                    padding.backfill().length);
         }
         boolean onlyTurn = turn.kind() == Turn.Kind.ONLY;
-        Candidates indexed = lookUp(work, bindings, onlyTurn ? Turn.ROWS : MAX_INDEX_MATCHES);
+        Candidates indexed = lookUp(inputs, onlyTurn ? Turn.ROWS : MAX_INDEX_MATCHES);
         if (indexed != null) {
             return indexed;
         }
@@ -90,7 +98,8 @@ final class RowFinder {
         }
     }
 
-    private @Nullable Candidates lookUp(TableWork work, Bindings bindings, int maxMatches) {
+    private @Nullable Candidates lookUp(Execution.Inputs inputs, int maxMatches) {
+        TableWork work = inputs.work();
         Overlay own = work.overlay();
         if (own.hidesTable()) {
             return null;
@@ -98,14 +107,18 @@ final class RowFinder {
         ColumnIndex best = null;
         List<Slice> bestValues = List.of();
         long fewest = maxMatches - own.entries().size();
-        for (Lookup lookup : lookups) {
-            ColumnIndex index = work.table().indexOn(lookup.column().column());
-            if (index != null && work.table().isReady(index)) {
-                List<Slice> values = lookup.values().keys(bindings);
-                long matches = 0;
-                for (Slice value : values) {
-                    matches += index.count(value);
-                }
+        List<Lookup> indexed = lookups.stream()
+                .filter(lookup -> readyIndex(work.table(), lookup) != null)
+                .toList();
+        List<Sought> sought = inputs.detour()
+                .evaluate(() -> indexed.stream()
+                        .map(lookup -> new Sought(lookup, lookup.values().values(inputs.bindings())))
+                        .toList());
+        for (Sought each : sought) {
+            ColumnIndex index = readyIndex(work.table(), each.lookup());
+            if (index != null) {
+                List<Slice> values = each.lookup().values().keys(each.values());
+                long matches = values.stream().mapToLong(index::count).sum();
                 if (matches <= fewest) {
                     best = index;
                     bestValues = values;
@@ -142,5 +155,10 @@ final class RowFinder {
         return lookups.stream()
                 .map(lookup -> table.indexOn(lookup.column().column()))
                 .anyMatch(index -> index != null && !table.isReady(index));
+    }
+
+    private static @Nullable ColumnIndex readyIndex(Table table, Lookup lookup) {
+        ColumnIndex index = table.indexOn(lookup.column().column());
+        return index != null && table.isReady(index) ? index : null;
     }
 }
