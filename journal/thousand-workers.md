@@ -39,7 +39,7 @@ By CPU alone the views need 390 workers, at the 60% to which placement fills one
 The p99 is missed mostly in finding moments. The controller's loop was 53% busy, and the probes of 30 sources wait behind its rounds of planning. Runs were still being moved throughout the two minutes that were measured.
 
 **Creating the first 6,000 views cost the controller a dozen leaders in 15 s.** Each stalled for 0.3 to 0.9 s. One round seated all 90 groups, so a round now seats ten. With that, the same views on 15 workers still cost two elections,
-so there is another stall, which has not been profiled.
+until [busy leaders were told from dead ones](bugs/busy-leader-is-taken-for-dead.md).
 
 ## The simulated controller
 

@@ -21,7 +21,7 @@ Making each moment wait for a replica would put them in the path of every refres
 No client can tell those two cases apart until the controller returns. The source then stops, and putting its folders back loses what it took meanwhile.
 Dropping its views keeps that, and loses the forgotten commits (`whatItTookBeforeItStoppedIsThereOnceItsViewsAreDropped`). Either way it takes two bad disks of one group, which no promise covers.
 
-**What can't be fixed.** If a replica is away or has restarted too, the source still waits for the controller. Take two runs. In one, these nodes restart on their own folders. In the other, they commit on, a view shows that,
+**What the source's nodes can't tell.** If a replica is away or has restarted too, they are no witnesses. Take two runs. In one, these nodes restart on their own folders. In the other, they commit on, a view shows that,
 and they restart on copies from before, while the other replica lags. Every running node of the source has the same state in both, so whatever it does in the first it does in the second. There, taking a write gives a position
 that a view has shown to another commit, and makes the lost commits unrecoverable. The release took that risk.
 
@@ -36,4 +36,27 @@ That argument covers only what the source's nodes hold in their folders. A secon
 | A mark of an orderly stop | It is copied with the folder. |
 | Fresh positions for the new commits | No position is used twice, but reads and writes go by tables that lack acknowledged commits, and the two histories can't be joined again. |
 
-Only something that every moment passes through, and that has not restarted with the source, can tell the runs apart. That is the controller. Waiting costs time, and each of these can cost acknowledged commits.
+That developer concluded that only the controller can tell the runs apart, which was wrong.
+
+## The gateways as witnesses
+
+Script: `promise/source-that-restarts-whole-waits-for-the-controller`.
+
+**Fix.** The gateways' row above fails only if some of them are left out. Every answer passes through one, so all of them together know the log behind every acknowledged commit.
+
+- The primary sends its bookmark ahead of each answer that rests on a new entry. A gateway keeps the highest of each reign.
+- Each gateway tells every source's primary those, once a second. One that takes requests, and still leads, answers with a bookmark that stands for them, and for whatever the gateway saw before it last started.
+- A primary in doubt takes requests if every gateway has had such an answer since it started, and its log leads through all their bookmarks. The replicas are still fed nothing until the controller's check.
+- A gateway that has seen more overrules the replicas. That closes most of the case under **Cost**, in which writes went on without acknowledged commits.
+
+A bookmark named the last entry that was wholly applied, while answers leave between an entry's commands. Reading found that before the first run. It now names the entry in hand.
+
+**Rejected.** The positions of acknowledged commits need no new frame, but a transaction's held rows and its bar have none.
+
+**Tests.** In `WitnessSimulationTest`: `theGatewaysVouchForASourceThatRestartsWhole`, and `noWriteGoesOnWithoutACommitThatAGatewayAcknowledged`, whose gateway runs, restarts or is away.
+The two tests that write on old folders now restart the gateways too, since those would prevent it.
+
+**Cost.** From cluster version 6 on, a link from each gateway to each source, with one read barrier a second, and a frame of about 15 bytes for each entry that a writer hears of. It was not timed.
+
+**Left** (`promise/source-that-restarts-with-a-gateway-waits-for-the-controller`). If a replica, a gateway and the controller are all away or restarted, the source waits. No fix is possible: that gateway may have acknowledged
+a commit which no running node has heard of, and the folders may be copies from before it. The second test has that very run.

@@ -4,6 +4,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.runtime.Env;
+import io.freshet.runtime.ForwardingEnv;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.net.Outcome;
@@ -12,11 +14,14 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Who leads, and what clients and proposers hear when that changes. Times are simulated. */
@@ -81,6 +86,25 @@ class FailoverTest {
         assertThat(outageAfterHugeCommand(ofMillis(100), SimNode::kill)).isLessThan(ofMillis(450));
         assertThat(outageAfterHugeCommand(ofMillis(100), SimNode::pause)).isLessThan(ofMillis(1700));
         assertThat(outageAfterHugeCommand(ofMillis(6500), SimNode::pause)).isLessThan(ofMillis(700));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"leader, true, 3, 0", "followers, true, 3, 0", "leader, false, 1, 1", "leader, true, 7, 1"})
+    void aLongTurnCausesAnElectionOnlyIfItIsBlockedOrEndless(String who, boolean computes, int seconds, int elections) {
+        for (String name : group.names) {
+            group.sim.node(name).kill();
+            group.sim
+                    .node(name)
+                    .start(env -> new ListNode(withCpuClock(env, computes ? env::nanoTime : () -> 0), group));
+        }
+        group.commit(1);
+        group.sim.runFor(ofSeconds(1));
+        int before = group.terms.size();
+        List<SimNode> held = who.equals("leader") ? List.of(group.leader()) : group.followers();
+        held.forEach(node -> node.holdFirstLoop(ofSeconds(seconds)));
+        group.sim.runFor(ofSeconds(seconds + 1L));
+        group.commit(2);
+        assertThat(group.terms).hasSize(before + elections);
     }
 
     @Test
@@ -214,5 +238,14 @@ class FailoverTest {
             worst = outage.compareTo(worst) > 0 ? outage : worst;
         }
         return worst;
+    }
+
+    private static Env withCpuClock(Env env, LongSupplier cpu) {
+        return new ForwardingEnv(env) {
+            @Override
+            public Optional<LongSupplier> cpuClock() {
+                return Optional.of(cpu);
+            }
+        };
     }
 }

@@ -14,6 +14,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -52,6 +53,11 @@ public interface Env extends Executor {
 
     /** The CPU time that this loop has used so far. Ask only on the loop, and not for each message. */
     long cpuNanos();
+
+    /** This loop's {@link #cpuNanos}, for other threads to read. It is empty where a turn takes no time. Ask on the loop. */
+    default Optional<LongSupplier> cpuClock() {
+        return Optional.empty();
+    }
 
     /** A clock that runs while the loop has work, whether it has a core or waits for one. Ask on the loop. */
     long busyNanos();

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -47,6 +48,11 @@ public abstract class ForwardingEnv implements Env {
     @Override
     public long cpuNanos() {
         return loop.cpuNanos();
+    }
+
+    @Override
+    public Optional<LongSupplier> cpuClock() {
+        return loop.cpuClock();
     }
 
     @Override
@@ -166,6 +172,11 @@ public abstract class ForwardingEnv implements Env {
             @Override
             public Network network() {
                 return network;
+            }
+
+            @Override
+            public Env fork(String name) {
+                return withInstances(loop.fork(name), which, instance);
             }
         };
     }

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 public interface SourceWriter {
     /** A writer for one loop. It connects at once. */
     static SourceWriter connect(Env env, String source) {
-        return new PrimaryWriter(env, source);
+        return new PrimaryWriter(env, source, _ -> {});
     }
 
     /** Starts a transaction. This costs no round trip, so an autocommitted statement is {@code begin().commit(...)}. */

@@ -35,6 +35,7 @@ import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.real.NettyEnv;
+import io.freshet.source.SourceWitnesses;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,6 +74,7 @@ public final class GatewayNode implements Node {
         Throttle throttle = new Throttle(env, controller, mirror);
 
         TransactionIds ids = new TransactionIds(env, controller);
+        SourceWitnesses witnesses = SourceWitnesses.start(env);
         SinkAdmin sinks = SinkHost.start(new SinkEnv(
                 env.fork("sinks"),
                 controller,
@@ -81,7 +83,8 @@ public final class GatewayNode implements Node {
                 History.of(env.config(), controller)::shown,
                 SinkEnv.USUAL_PIECE_BYTES));
         NettyEnv watching = env.fork("monitor");
-        Monitor monitor = new Monitor(new Cluster(watching, controller, mirror, meters, throttle, ids, admins, sinks));
+        Monitor monitor =
+                new Monitor(new Cluster(watching, controller, mirror, meters, throttle, ids, witnesses, admins, sinks));
         watching.execute(() -> {
             RandomGenerator random = new SplittableRandom(watching.random().nextLong());
             ViewRenewal.start(watching, controller, () -> Statements.newId(random));
@@ -95,7 +98,8 @@ public final class GatewayNode implements Node {
             List<SqlServer> servers = new ArrayList<>();
             for (int i = 1; i <= kind.loopFactor * env.config().get(ClusterSetting.GATEWAY_LOOPS); i++) {
                 NettyEnv loop = env.fork(kind.name + "-" + i);
-                Cluster cluster = new Cluster(loop, controller, mirror, meters, throttle, ids, admins, sinks);
+                Cluster cluster =
+                        new Cluster(loop, controller, mirror, meters, throttle, ids, witnesses, admins, sinks);
                 SqlServer server = new SqlServer(cluster, new Feeds(cluster), users, directory, tls, kind.tick);
                 loop.spaceTurns(() -> RequestLoops.spacingNanos(server));
                 servers.add(server);
@@ -107,7 +111,7 @@ public final class GatewayNode implements Node {
         List<Listener.Server> http = new ArrayList<>();
         for (int i = 1; i <= env.config().get(ClusterSetting.GATEWAY_LOOPS); i++) {
             NettyEnv loop = env.fork("clients-" + i);
-            Cluster cluster = new Cluster(loop, controller, mirror, meters, throttle, ids, admins, sinks);
+            Cluster cluster = new Cluster(loop, controller, mirror, meters, throttle, ids, witnesses, admins, sinks);
             Feeds feeds = new Feeds(cluster);
             SqlServer server = new SqlServer(cluster, feeds, users, directory, tls);
             sql.add(new Listener.Server(loop, channel -> server.serve(channel, places)));

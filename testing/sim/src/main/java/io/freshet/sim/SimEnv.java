@@ -13,9 +13,11 @@ import io.freshet.runtime.net.Network;
 import io.freshet.runtime.net.Protocol;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -32,6 +34,8 @@ final class SimEnv implements Env, Network {
     private final SplittableRandom random;
     private final Scheduler scheduler;
     private final Usage usage = new Usage();
+    private final Queue<Runnable> heldUp = new ArrayDeque<>();
+    private boolean isHeld;
     private boolean closed;
 
     /** A protocol, and the loop that serves it. */
@@ -193,8 +197,20 @@ final class SimEnv implements Env, Network {
     /** Runs code on this loop, now or when the process's pause is over. */
     void run(Runnable code) {
         process.run(this, () -> {
-            if (!closed) {
+            if (isHeld) {
+                heldUp.add(code);
+            } else if (!closed) {
                 process.simulation.takeTurn(name, code);
+            }
+        });
+    }
+
+    void hold(Duration time) {
+        isHeld = true;
+        scheduler.add(time.toNanos(), () -> {
+            isHeld = false;
+            while (!heldUp.isEmpty()) {
+                run(heldUp.remove());
             }
         });
     }

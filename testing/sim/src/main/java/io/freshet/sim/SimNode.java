@@ -142,6 +142,11 @@ public final class SimNode {
         }
     }
 
+    /** Like one long turn of its first loop. Any others go on. */
+    public void holdFirstLoop(Duration time) {
+        Check.notNull(process, "the process").firstLoop().hold(time);
+    }
+
     /** Like SIGCONT. */
     public void resume() {
         if (process != null) {

@@ -60,6 +60,10 @@ final class SimProcess {
         return loop;
     }
 
+    SimEnv firstLoop() {
+        return loops.getFirst();
+    }
+
     void forget(SimEnv loop) {
         loops.remove(loop);
     }

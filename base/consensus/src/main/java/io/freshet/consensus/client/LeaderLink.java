@@ -44,6 +44,9 @@ public final class LeaderLink<Q, R> {
 
         /** The leader's clock has been read. Only a {@link LeaderWriter}'s session hears of that. */
         default void onReading(long leaderNanos) {}
+
+        /** The messages that follow rest on this much of the leader's log. */
+        default void onReached(long reign, long index) {}
     }
 
     private final Env env;
@@ -230,6 +233,7 @@ public final class LeaderLink<Q, R> {
                 case SessionFrame.Heartbeat _, SessionFrame.Relax _, SessionFrame.Identify _, SessionFrame.Renew _ ->
                     heard();
                 case SessionFrame.Leaving _ -> search();
+                case SessionFrame.Reached(long reign, long index) -> listener.onReached(reign, index);
                 case SessionFrame.Reading reading -> {
                     heard();
                     listener.onReading(reading.nanos());

@@ -2,6 +2,7 @@ package io.freshet.consensus.client;
 
 import io.freshet.consensus.write.Stamp;
 import io.freshet.core.Check;
+import io.freshet.core.ClusterVersion;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.net.Link;
 import io.freshet.runtime.net.Protocol;
@@ -86,6 +87,7 @@ public final class LeaderSessions {
         private final Function<WriterLink<R>, Link.Listener<Q>> acceptor;
         private final WriteLease lease = new WriteLease(env, this::updateReading);
         private SessionFrame.@Nullable Identify identity;
+        private long toldIndex;
         private boolean reading = true;
         private Link.@Nullable Listener<Q> listener;
         private int slowness = 1;
@@ -169,6 +171,14 @@ public final class LeaderSessions {
             }
             order.noteCommit(env.nanoTime() - (delay == null ? 0 : delay.leastAgeNanos()));
             return Permit.GRANTED;
+        }
+
+        @Override
+        public void tellReached(long reign, long index) {
+            if (index > toldIndex && ClusterVersion.spoken() >= 6) {
+                toldIndex = index;
+                link.send(new SessionFrame.Reached(reign, index));
+            }
         }
 
         @Override

@@ -64,6 +64,11 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
         }
     }
 
+    /** Hears the bookmarks of a leader's log. */
+    public interface Witness {
+        void note(long reign, long index);
+    }
+
     private record Reading(long leaderNanos, long receivedNanos) {}
 
     private final Env env;
@@ -81,6 +86,7 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
     private final Long2ObjectLinkedOpenHashMap<WriteRequest<Q, R>> unanswered = new Long2ObjectLinkedOpenHashMap<>();
 
     private final Deque<WriteRequest<Q, R>> unsent = new ArrayDeque<>();
+    private Witness witness = (_, _) -> {};
     private @Nullable Reading reading;
     private boolean readingEchoed;
 
@@ -131,6 +137,11 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
         } else if (unsent.size() == 1) {
             env.execute(this::sendWaiting);
         }
+    }
+
+    /** Has each bookmark that the leader {@linkplain WriterLink#tellReached tells} passed on, ahead of the replies that rest on it. */
+    public void setWitness(Witness witness) {
+        this.witness = witness;
     }
 
     /** Says that its whole process has been paused since then. */
@@ -376,6 +387,11 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
         @Override
         public void onGreeting(String member, long run) {
             tenures.onGreeting(member, run);
+        }
+
+        @Override
+        public void onReached(long reign, long index) {
+            witness.note(reign, index);
         }
 
         @Override

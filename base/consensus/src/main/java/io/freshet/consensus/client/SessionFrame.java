@@ -1,5 +1,6 @@
 package io.freshet.consensus.client;
 
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.runtime.net.Protocol;
 import java.time.Duration;
@@ -49,4 +50,9 @@ sealed interface SessionFrame {
     /** The leader is about to hand over, so the client should be waiting on the other members. */
     @Tag(9)
     record Leaving() implements SessionFrame {}
+
+    /** No later message rests on more of the log than this bookmark, until the next such frame. */
+    @Tag(10)
+    @Since(6)
+    record Reached(long reign, long index) implements SessionFrame {}
 }

@@ -15,4 +15,7 @@ public interface WriterLink<R> extends Link<R> {
      * @param retry called if it is pending, once the writer's lease has been renewed or has been waited for in vain
      */
     Permit admit(Stamp stamp, Runnable retry);
+
+    /** Tells the writer the bookmark that the next replies rest on. */
+    void tellReached(long reign, long index);
 }

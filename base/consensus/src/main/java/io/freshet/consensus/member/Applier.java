@@ -46,6 +46,11 @@ final class Applier<R> {
         return applied;
     }
 
+    /** The last entry of which anything has been applied, and so may have been answered. */
+    long reachedIndex() {
+        return applied.index() + (isBetweenEntries() ? 0 : 1);
+    }
+
     /** The leaderships up to {@link #applied}. */
     Reigns reigns() {
         return reigns;

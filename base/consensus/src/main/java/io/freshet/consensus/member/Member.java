@@ -69,6 +69,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
     private final LeaderSessions sessions;
     private final DiskRoom diskRoom;
     private final SickLeave sickLeave;
+    private final BusySignal busySignal;
     private Phase phase = Phase.OPENING;
     private @Nullable RaftEngine engine;
     private @Nullable Leadership<R> leadership;
@@ -92,6 +93,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
 
         this.peers = new Peers(env, members, events);
         this.sickLeave = new SickLeave(env, peers, health);
+        this.busySignal = new BusySignal(env, peers.names(), events);
         this.rejoin = new Rejoin(env, recovery, peers, folder::disown);
         this.admission = new Admission(env, folder, peers, rejoin, () -> {
             phase = Phase.RECOVERING;
@@ -162,12 +164,12 @@ public final class Member<R> implements ReplicatedGroup<R> {
 
     @Override
     public Bookmark bookmark() {
-        return applier.reigns().at(applier.applied().index());
+        return applier.reigns().at(applier.reachedIndex());
     }
 
     @Override
     public boolean continues(Bookmark bookmark) {
-        return applier.reigns().leadThrough(bookmark, applier.applied().index());
+        return applier.reigns().leadThrough(bookmark, applier.reachedIndex());
     }
 
     @Override
@@ -233,6 +235,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
     }
 
     private void beat() {
+        busySignal.onBeat();
         peers.reconnect();
         admission.ask();
         if (hasRecovered()) {
@@ -317,6 +320,11 @@ public final class Member<R> implements ReplicatedGroup<R> {
                 case PeerMessage.Raft(RaftMessage raft) -> {
                     if (engine != null && rejoin.allows(raft)) {
                         engine.receive(member, raft);
+                    }
+                }
+                case PeerMessage.Busy _ -> {
+                    if (engine != null && !engine.heardFromLeader(member, ledger.term())) {
+                        engine.heardFromFollower(member);
                     }
                 }
                 case PeerMessage.Pulse pulse -> onPulse(member, pulse);

@@ -5,6 +5,7 @@ import io.freshet.consensus.raft.RaftMessage;
 import io.freshet.consensus.storage.LogPosition;
 import io.freshet.consensus.storage.Origin;
 import io.freshet.consensus.storage.Reigns;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.runtime.health.Health;
 import java.util.Map;
@@ -71,4 +72,9 @@ sealed interface PeerMessage {
     /** How the sender is, and whether it would take the lead. */
     @Tag(10)
     record Condition(Health health, boolean mayLead) implements PeerMessage {}
+
+    /** The sender's loop is in a long turn, and computing. See {@link BusySignal}. */
+    @Tag(11)
+    @Since(6)
+    record Busy() implements PeerMessage {}
 }

@@ -17,6 +17,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -116,6 +117,13 @@ public final class NettyEnv implements Env {
     @Override
     public long cpuNanos() {
         return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
+
+    @Override
+    public Optional<LongSupplier> cpuClock() {
+        long thread = Thread.currentThread().threadId();
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        return Optional.of(() -> threads.getThreadCpuTime(thread));
     }
 
     @Override

@@ -14,6 +14,7 @@ import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.disk.DiskException;
 import io.freshet.runtime.disk.DiskFile;
 import io.freshet.source.wire.ReadProtocol;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -34,6 +35,7 @@ final class SourceEnv extends ForwardingEnv {
     private final Env node;
     private final NodeSpec self;
     private final OwnFiles files;
+    private final List<Env> forks = new ArrayList<>();
     private volatile boolean closed;
 
     private SourceEnv(Env node, Env loop, NodeSpec self, String prefix) {
@@ -128,9 +130,17 @@ final class SourceEnv extends ForwardingEnv {
                 Runnable::run);
     }
 
+    /** It ends with this loop. */
+    @Override
+    public Env fork(String name) {
+        forks.add(super.fork(name));
+        return forks.getLast();
+    }
+
     @Override
     public void close() {
         closed = true;
+        forks.forEach(fork -> fork.execute(fork::close));
         super.close();
         files.closeAll();
         files.reclaimMaps();

@@ -1,5 +1,6 @@
 package io.freshet.source.client;
 
+import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.client.LeaderWriter;
 import io.freshet.consensus.client.WriteRequest;
 import io.freshet.consensus.write.Fate;
@@ -31,7 +32,7 @@ public final class PrimaryWriter implements SourceWriter {
     private long nextNumber;
     private long receiptBytes;
 
-    public PrimaryWriter(Env env, String source) {
+    public PrimaryWriter(Env env, String source, Consumer<Bookmark> witness) {
         this.env = env;
         this.primary = new LeaderWriter<>(
                 env,
@@ -40,6 +41,7 @@ public final class PrimaryWriter implements SourceWriter {
                 "the primary of source \"" + source + "\"",
                 PATIENCE,
                 slots::clear);
+        primary.setWitness((reign, index) -> witness.accept(new Bookmark(reign, index)));
     }
 
     @Override

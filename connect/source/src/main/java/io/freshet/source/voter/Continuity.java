@@ -2,14 +2,18 @@ package io.freshet.source.voter;
 
 import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.ReplicatedGroup;
+import io.freshet.consensus.client.WriterLink;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
+import io.freshet.runtime.config.Role;
+import io.freshet.runtime.net.Link;
 import io.freshet.source.log.Doubt;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.log.LogPoint;
 import io.freshet.source.state.Database;
+import io.freshet.source.wire.WitnessProtocol;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,8 +28,8 @@ import org.slf4j.LoggerFactory;
  * that most of their folders are old, so after they have restarted the controller's bookmark decides. The doubt is logged,
  * since the group's own {@link ReplicatedGroup#memory} ends with its next command.
  *
- * <p>If the controller is away, the replicas' word is enough to take requests: clients have seen nothing through a view that
- * they lack. A moment may still name more, so the new commits reach no replica until the controller has made its check.
+ * <p>If the controller is away, the word of all the replicas or of all the gateways is enough to take requests, unless a gateway
+ * has seen more. A moment may still name more, so the new commits reach no replica until the controller has made its check.
  */
 final class Continuity {
     private static final Logger LOG = LoggerFactory.getLogger(Continuity.class);
@@ -33,7 +37,7 @@ final class Continuity {
     /** As long as a writer waits for a leader. */
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-    /** How long the controller has before the replicas' word is taken. */
+    /** How long the controller has before the witnesses' word is taken. */
     private static final Duration HEAD_START = Duration.ofSeconds(1);
 
     private static final Duration SETTLING_PERIOD = Duration.ofMillis(500);
@@ -42,6 +46,7 @@ final class Continuity {
     private final ReplicatedGroup<LogPoint> group;
     private final Proposer proposer;
     private final Feeds feeds;
+    private final Testimonies gateways;
     private final long startNanos;
     private final Timer patience;
     private final Timer settling;
@@ -57,6 +62,7 @@ final class Continuity {
         this.group = group;
         this.proposer = proposer;
         this.feeds = feeds;
+        this.gateways = new Testimonies(group);
         this.startNanos = env.nanoTime();
         this.doubt = database.doubt();
         Doubt own = ownDoubt();
@@ -133,6 +139,26 @@ final class Continuity {
         }
     }
 
+    /** A deposed primary's bookmark could be older than what the gateway's last run saw. */
+    Link.Listener<WitnessProtocol.Testimony> acceptWitness(Link<WitnessProtocol.Accepted> link) {
+        return testimony -> {
+            gateways.hear(link.peer(), testimony);
+            group.readBarrier(leads -> {
+                if (leads && (isSure() || (takesRequests() && !gateways.showALoss()))) {
+                    link.send(new WitnessProtocol.Accepted(testimony.seen(), group.bookmark()));
+                }
+            });
+        };
+    }
+
+    /** Comes before each reply to a writer. A refusal rests on nothing. */
+    void tellReached(WriterLink<?> writer) {
+        if (takesRequests()) {
+            Bookmark reached = group.bookmark();
+            writer.tellReached(reached.reign(), reached.index());
+        }
+    }
+
     void stop() {
         patience.cancel();
         settling.cancel();
@@ -163,10 +189,11 @@ final class Continuity {
                 || checks > 0
                 || tookWitnesses
                 || env.nanoTime() - startNanos < HEAD_START.toNanos()
-                || !feeds.isWitnessed()) {
+                || gateways.showALoss()
+                || !(feeds.isWitnessed() || gateways.areComplete(env.config().names(Role.GATEWAY)))) {
             return;
         }
-        LOG.info("The controller is away, and the replicas know of no lost commit. This source takes requests again.");
+        LOG.info("The controller is away, and the witnesses know of no lost commit. This source takes requests again.");
         tookWitnesses = true;
         feeds.withhold();
         proposer.proposeLast(new LogEntry.Doubting(Doubt.WITNESSED), () -> {
@@ -186,7 +213,7 @@ final class Continuity {
         if (!takesRequests() && refusal == null) {
             refuse(
                     "waits for the controller",
-                    "Most of its voters have restarted, and its replicas can't vouch that their disks forgot nothing.");
+                    "Most of its voters have restarted, and neither its replicas nor the gateways can vouch that their disks forgot nothing.");
         }
     }
 

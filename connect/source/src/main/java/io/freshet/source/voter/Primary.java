@@ -13,6 +13,7 @@ import io.freshet.source.state.DatabaseImage;
 import io.freshet.source.state.Table;
 import io.freshet.source.wire.FeedProtocol;
 import io.freshet.source.wire.ProbeProtocol;
+import io.freshet.source.wire.WitnessProtocol;
 import io.freshet.source.wire.WriterProtocol;
 import io.freshet.storage.SpillingMap;
 import java.util.Map;
@@ -52,7 +53,11 @@ final class Primary {
     }
 
     Link.Listener<WriterProtocol.Request> acceptWriter(WriterLink<WriterProtocol.Reply> link) {
-        return new WriterSession(link, scheduler, slice);
+        return new WriterSession(link, scheduler, continuity, slice);
+    }
+
+    Link.Listener<WitnessProtocol.Testimony> acceptWitness(Link<WitnessProtocol.Accepted> link) {
+        return continuity.acceptWitness(link);
     }
 
     Link.Listener<ProbeProtocol.Request> acceptProbe(Link<ProbeProtocol.Reply> link) {

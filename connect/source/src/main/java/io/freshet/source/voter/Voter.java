@@ -19,6 +19,7 @@ import io.freshet.source.state.DatabaseLoader;
 import io.freshet.source.state.Housekeeper;
 import io.freshet.source.wire.FeedProtocol;
 import io.freshet.source.wire.ProbeProtocol;
+import io.freshet.source.wire.WitnessProtocol;
 import io.freshet.source.wire.WriterProtocol;
 import io.freshet.storage.SpillingMap;
 import java.time.Duration;
@@ -48,6 +49,7 @@ public final class Voter implements StateMachine<LogPoint> {
         this.housekeeper = new Housekeeper(env, group.storage(), () -> database);
         group.serveWriters(WriterProtocol.PROTOCOL, link -> primary().acceptWriter(link));
         group.serve(ProbeProtocol.PROTOCOL, link -> primary().acceptProbe(link));
+        group.serve(WitnessProtocol.PROTOCOL, link -> primary().acceptWitness(link));
         group.serve(FeedProtocol.PROTOCOL, link -> primary().acceptReplica(link));
         env.schedule(REHEARSAL_DELAY, () -> env.offload(Rehearsal::run, () -> {}));
     }

@@ -27,6 +27,7 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
 
     private final WriterLink<WriterProtocol.Reply> link;
     private final Scheduler scheduler;
+    private final Continuity continuity;
     private final TimeSlice slice;
     private final ReturnedRows returned;
 
@@ -38,7 +39,8 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
     private boolean closed;
     private int pauses;
 
-    WriterSession(WriterLink<WriterProtocol.Reply> link, Scheduler scheduler, TimeSlice slice) {
+    WriterSession(WriterLink<WriterProtocol.Reply> link, Scheduler scheduler, Continuity continuity, TimeSlice slice) {
+        this.continuity = continuity;
         this.returned = scheduler.returnedRows();
         this.link = link;
         this.scheduler = scheduler;
@@ -118,6 +120,7 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
         if (closed) {
             return;
         }
+        continuity.tellReached(link);
         long maxBytes = link.isWritable() ? MAX_REPLY_BYTES : MAX_OVERTAKING_BYTES;
         switch (reply) {
             case WriterProtocol.Done done

@@ -31,6 +31,7 @@ import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.source.SourceProbe;
 import io.freshet.source.SourceReader;
+import io.freshet.source.SourceWitnesses;
 import io.freshet.source.SourceWriter;
 import java.time.Duration;
 import java.util.HashMap;
@@ -69,6 +70,7 @@ public final class Cluster {
     private final Throttle throttle;
     private final TransactionIds transactionIds;
     private final Function<ClusterConfig, SourceAdmin> admins;
+    private final SourceWitnesses witnesses;
     private final SinkAdmin sinkAdmin;
     private final FailingRows failingRows = new FailingRows(this);
     private final StoppedReads stoppedReads = new StoppedReads(this);
@@ -92,10 +94,12 @@ public final class Cluster {
             Meters meters,
             Throttle throttle,
             TransactionIds transactionIds,
+            SourceWitnesses witnesses,
             Function<ClusterConfig, SourceAdmin> admins,
             SinkAdmin sinkAdmin) {
         this.sinkAdmin = sinkAdmin;
         this.admins = admins;
+        this.witnesses = witnesses;
         this.transactionIds = transactionIds;
         this.env = env;
         this.startedAt = env.nanoTime();
@@ -267,7 +271,7 @@ public final class Cluster {
     }
 
     public SourceWriter writer(String source) {
-        return writers.computeIfAbsent(source, name -> SourceWriter.connect(env, name));
+        return writers.computeIfAbsent(source, name -> witnesses.writer(env, name));
     }
 
     /** How many of this loop's requests to sources wait for their answers. */

@@ -29,7 +29,7 @@ abstract class ForgettingScenario {
     final SqlGateways sql = new SqlGateways(scenario);
     final List<SimNode> source = nodes(sim.config().sourceVoters("a"));
     final List<SimNode> stores = nodes(sim.config().storeVoters(1));
-    final SqlClient writer = client();
+    SqlClient writer = client();
     int rows;
 
     @BeforeEach

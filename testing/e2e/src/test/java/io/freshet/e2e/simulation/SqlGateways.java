@@ -15,6 +15,7 @@ import io.freshet.postgres.PostgresSources;
 import io.freshet.runtime.Env;
 import io.freshet.sim.Simulation;
 import io.freshet.sinks.RealTargets;
+import io.freshet.source.SourceWitnesses;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -59,6 +60,7 @@ final class SqlGateways {
                 Meters.in(env.metrics()),
                 throttle,
                 new TransactionIds(env, gateway.controller()),
+                SourceWitnesses.start(env),
                 PostgresSources::new,
                 new SinkAdmin(env, targets, new Endings(env, gateway.controller(), targets)));
         servers.put(

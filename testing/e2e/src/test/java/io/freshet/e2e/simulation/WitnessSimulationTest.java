@@ -8,6 +8,7 @@ import io.freshet.sim.SimDisk;
 import io.freshet.sim.SimNode;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,6 +30,44 @@ class WitnessSimulationTest extends ForgettingScenario {
         }
         controllers.forEach(SimNode::restart);
         insert(1);
+    }
+
+    @Test
+    void theGatewaysVouchForASourceThatRestartsWhole() {
+        long last = commitOne();
+        List<SimNode> controllers = nodes(sim.config().names(Role.CONTROLLER));
+        controllers.forEach(SimNode::kill);
+        for (int round = 0; round < 2; round++) {
+            wholeSource().forEach(SimNode::restart);
+            sim.runFor(ofSeconds(1));
+            assertThat(commitOne()).isEqualTo(++last);
+        }
+        controllers.forEach(SimNode::restart);
+        insert(1);
+    }
+
+    /** The copies lack one commit, which only the first gateway has heard of. */
+    @ParameterizedTest
+    @ValueSource(strings = {"runs", "restarts", "is away", "contradicts the replicas"})
+    void noWriteGoesOnWithoutACommitThatAGatewayAcknowledged(String fate) {
+        List<SimNode> reverted = fate.endsWith("replicas") ? source : wholeSource();
+        nodes(sim.config().names(Role.CONTROLLER)).forEach(SimNode::kill);
+        List<SimDisk.Copy> old = copies(reverted);
+        sim.network().isolate("gateway-2", "a-r1", "a-r2");
+        List.of("gateway-2", "a-r1", "a-r2").forEach(node -> sim.network().breakLinks(node, 1));
+        commitOne();
+        putBack(reverted, old);
+        switch (fate) {
+            case "restarts" -> sim.node("gateway-1").restart();
+            case "is away" -> sim.node("gateway-1").kill();
+            default -> {}
+        }
+        sim.network().heal();
+        sim.runFor(ofSeconds(5));
+        assertThat(SqlClient.patient(sim, sql, "gateway-2")
+                        .run("INSERT INTO a.ids VALUES (100)")
+                        .message())
+                .contains("waits for the controller");
     }
 
     @Test
@@ -71,6 +110,9 @@ class WitnessSimulationTest extends ForgettingScenario {
         List<SimNode> controllers = nodes(sim.config().names(Role.CONTROLLER));
         controllers.forEach(SimNode::kill);
         source.forEach(SimNode::kill);
+        // They would contradict the replicas.
+        nodes(sim.config().names(Role.GATEWAY)).forEach(SimNode::restart);
+        writer = client();
         sim.runFor(ofSeconds(1));
         putBack(source, old);
         sim.network().heal();
@@ -88,5 +130,10 @@ class WitnessSimulationTest extends ForgettingScenario {
     private void restartPrimary() {
         source.stream().filter(voter -> status(voter).leader()).toList().forEach(SimNode::restart);
         sim.runFor(ofSeconds(2));
+    }
+
+    private List<SimNode> wholeSource() {
+        return Stream.concat(source.stream(), nodes(sim.config().replicas("a")).stream())
+                .toList();
     }
 }
