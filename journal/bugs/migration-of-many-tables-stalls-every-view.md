@@ -8,6 +8,6 @@
 
 **Weighed and dropped.** To go on setting tables aside until the migration ends would keep other views fresher, but would fill every altered table's views again.
 
-**Test.** The script, in which the other view was 13.2 s behind under 0.4.0 and is now 1.6 s behind, in one run each on a busy machine.
+**Test.** `RestlessnessTest`, and the script, in which the other view was 13.2 s behind under 0.4.0 and is now 1.6 s behind, in one run each on a busy machine. With each table rewritten too, it was 1.3 s behind.
 
 **Cost.** The views of a table that is set aside are filled again. The table is not copied.

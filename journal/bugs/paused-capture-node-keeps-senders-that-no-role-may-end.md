@@ -10,3 +10,5 @@ That can't if the role may not, or the session has no mark yet.
 **Test.** `LeaderMarkTest.onlyASenderThatTheNextLeaderCanEndMayIdleForEver`.
 
 **Cost.** Under such a role, a source with no changes and no controller connects again after 20 s.
+
+The script now takes each of the three rights away in turn. The third showed [another bug](source-never-starts-if-its-role-may-not-end-sessions.md).

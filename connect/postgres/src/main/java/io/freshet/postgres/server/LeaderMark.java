@@ -21,6 +21,8 @@ public final class LeaderMark {
     public static final String LIMIT_SILENCE =
             "SET tcp_user_timeout = '60s'; SET idle_in_transaction_session_timeout = '60s'";
 
+    static final String MAY_END_SESSIONS = "has_function_privilege('pg_terminate_backend(int, bigint)', 'EXECUTE')";
+
     private static final Duration END_WAIT = Duration.ofSeconds(1);
     private static final Duration END_POLL = Duration.ofMillis(5);
     /** A later session may get the same pid. */
@@ -81,9 +83,9 @@ public final class LeaderMark {
     void putOn(Session session) throws SQLException {
         tryIn(session, """
                 SELECT CASE WHEN NOT %s THEN NULL WHEN NOT %s THEN NULL
-                  WHEN has_function_privilege('pg_terminate_backend(int, bigint)', 'EXECUTE')
+                  WHEN %s
                     AND has_table_privilege('pg_locks', 'SELECT') AND has_table_privilege('pg_stat_activity', 'SELECT')
-                  THEN set_config('idle_session_timeout', '0', false) END""".formatted(lock(leader), lock(source)));
+                  THEN set_config('idle_session_timeout', '0', false) END""".formatted(lock(leader), lock(source), MAY_END_SESSIONS));
     }
 
     private static String lock(long key) {

@@ -93,11 +93,14 @@ public record Slot(String name) {
         session.execute("SELECT pg_drop_replication_slot(slot_name) " + row());
     }
 
-    /** Ends the session that is using the slot, which may be a paused or cut-off leader's. */
+    /** Ends the session that is using the slot, which may be a paused or cut-off leader's. A role that may not can only wait for the server to. */
     public void release(Session session) throws SQLException, InterruptedException {
-        String terminate = "SELECT pg_terminate_backend(active_pid) " + row() + " AND active_pid IS NOT NULL";
+        String inUse = row() + " AND active_pid IS NOT NULL";
         long polls = RELEASE_WAIT.dividedBy(RELEASE_POLL);
-        while (!session.all(terminate, _ -> true).isEmpty() && polls-- > 0) {
+        while (!session.all("SELECT " + inUse, _ -> true).isEmpty() && polls-- > 0) {
+            if (session.one("SELECT " + LeaderMark.MAY_END_SESSIONS, row -> row.getBoolean(1))) {
+                session.execute("SELECT pg_terminate_backend(active_pid) " + inUse);
+            }
             Thread.sleep(RELEASE_POLL);
         }
     }

@@ -1,6 +1,7 @@
 package io.freshet.postgres.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.plan.PostgresSourceDef;
@@ -89,6 +90,15 @@ class LeaderMarkTest {
             assertThat(session.all(
                             "SELECT FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()", _ -> true))
                     .isEmpty();
+        }
+    }
+
+    @Test
+    void aRoleThatMayNotEndSessionsCanTakeAFreeSlot() throws Exception {
+        try (Session session = new Session(PostgresServer.shared().newDatabase(), _ -> {})) {
+            session.execute("REVOKE EXECUTE ON FUNCTION pg_terminate_backend FROM PUBLIC; SET ROLE pg_checkpoint");
+
+            assertThatCode(() -> new Slot("free").release(session)).doesNotThrowAnyException();
         }
     }
 

@@ -1,10 +1,9 @@
 package io.freshet.connect.capture.follow;
 
-import io.freshet.connect.capture.log.Intake;
-import io.freshet.runtime.Env;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /** Finds the tables that are altered so often that their source gets no moment in between. */
 final class Restlessness {
@@ -29,21 +28,21 @@ final class Restlessness {
      */
     private record Streak(long firstNanos, long lastNanos, int length, long position, long moments, boolean restless) {}
 
-    private final Env env;
-    private final Intake log;
+    private final LongSupplier nanos;
+    private final LongSupplier momentsFound;
     private final Map<Long, Streak> streaks = new HashMap<>();
 
-    Restlessness(Env env, Intake log) {
-        this.env = env;
-        this.log = log;
+    Restlessness(LongSupplier nanos, LongSupplier momentsFound) {
+        this.nanos = nanos;
+        this.momentsFound = momentsFound;
     }
 
     /** Returns whether the table is restless. */
     boolean onAltered(long tableId, long position) {
-        long now = env.nanoTime();
+        long now = nanos.getAsLong();
         Streak last = streaks.get(tableId);
-        Streak streak = last == null || (!last.restless() && last.moments() != log.momentsFound())
-                ? new Streak(now, now, 1, position, log.momentsFound(), false)
+        Streak streak = last == null || (!last.restless() && last.moments() != momentsFound.getAsLong())
+                ? new Streak(now, now, 1, position, momentsFound.getAsLong(), false)
                 : new Streak(
                         last.firstNanos(),
                         now,
@@ -57,10 +56,10 @@ final class Restlessness {
 
     /** Returns whether alterations of one table or another have kept the source from a moment for too long. */
     boolean onAnyAltered(long position) {
-        long now = env.nanoTime();
+        long now = nanos.getAsLong();
         Streak last = streaks.get(ANY_TABLE);
-        Streak streak = last == null || last.moments() != log.momentsFound()
-                ? new Streak(now, now, 1, position, log.momentsFound(), false)
+        Streak streak = last == null || last.moments() != momentsFound.getAsLong()
+                ? new Streak(now, now, 1, position, momentsFound.getAsLong(), false)
                 : new Streak(last.firstNanos(), now, last.length() + 1, position, last.moments(), false);
         streaks.put(ANY_TABLE, streak);
         return streak.length() >= LEAST_STEPS && now - streak.firstNanos() >= LONGEST_MIGRATION.toNanos();
@@ -83,6 +82,6 @@ final class Restlessness {
     }
 
     private boolean isOver(Streak streak) {
-        return env.nanoTime() - streak.lastNanos() >= CALM.toNanos();
+        return nanos.getAsLong() - streak.lastNanos() >= CALM.toNanos();
     }
 }

@@ -68,7 +68,7 @@ final class TableKeeper {
         this.link = link;
         this.connection = connection;
         this.copier = copier;
-        this.restlessness = new Restlessness(attempt.env, attempt.log);
+        this.restlessness = new Restlessness(attempt.env::nanoTime, attempt.log::momentsFound);
         this.unused = new UnusedTables(attempt);
         this.origin = Check.notNull(attempt.log.standing().origin(), "the origin");
         this.tables = link.describe(origin).orElseThrow();
