@@ -92,6 +92,9 @@ final class FunctionCalls {
                         value.type());
         requireShallow(context.repeated(result, 1), 0);
         context.ownRows.noteCall(result);
+        if (context.inlining.headerOf(function).isVolatile()) {
+            scope.level().volatileCalls.or(Exprs.columns(context.subqueries.unguarded(result)));
+        }
         return asResult(result, arguments);
     }
 

@@ -38,6 +38,9 @@ final class Level {
     /** Whether the condition of a FULL JOIN is being bound, where no subquery may come to depend on both sides. */
     boolean inFullJoin;
 
+    /** The placeholders of the subqueries that stand for calls of volatile functions. */
+    final BitSet volatileCalls = new BitSet();
+
     final Windows windows = new Windows();
     final SetCalls sets = new SetCalls();
 

@@ -10,7 +10,9 @@ import io.freshet.expr.resolve.Resolver;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.OrderItem;
 import io.freshet.sql.ast.Query;
+import io.freshet.sql.rel.ColumnIds;
 import io.freshet.sql.rel.Lists;
+import io.freshet.sql.rel.Rel;
 import io.freshet.sql.rel.Sort;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -101,7 +103,7 @@ final class OutputList {
         places.forEach((key, place) -> separated.put(key, fields.get(place).value()));
         for (Expression key : hidden) {
             Expr value = context.comparable(new ExpressionBinder(context, scope).bind(key));
-            separated.put(key, Simplified.isConstant(value) ? hiddenConstant(value, copies) : value);
+            separated.put(key, isConstant(value) ? hiddenConstant(value, copies) : value);
         }
         return this;
     }
@@ -123,6 +125,14 @@ final class OutputList {
                         .indexOf(scope.level().unwritten.marked(value));
     }
 
+    /** To PostgreSQL a subquery or a call that reads no column is a constant too, unless the function is volatile. */
+    private boolean isConstant(Expr key) {
+        return Simplified.isConstant(key)
+                || (context.bindsAs(6)
+                        && context.subqueries.needs(List.of(key), Rel.UNIT).isEmpty()
+                        && !ColumnIds.uses(context.subqueries.unguarded(key), scope.level().volatileCalls));
+    }
+
     /** Two spellings of a key that reads a column are one key, even if it simplifies to a constant. */
     private Expr hiddenConstant(Expr value, Map<Expr, Integer> copies) {
         return copies.containsKey(value) && !Exprs.columns(value).isEmpty()
@@ -132,7 +142,7 @@ final class OutputList {
 
     private Expr ownExpression(Expr value, Map<Expr, Integer> copies) {
         int nth = copies.merge(value, 1, Integer::sum);
-        boolean constant = Simplified.isConstant(value);
+        boolean constant = isConstant(value);
         if (nth == 1 && !constant) {
             return value;
         }
