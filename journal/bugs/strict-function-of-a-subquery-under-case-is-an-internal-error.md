@@ -1,9 +1,14 @@
-# A strict function of a subquery is an internal error under `CASE`
+# A strict function of a subquery was an internal error under `CASE`
 
-Open. Script: `sql/strict-function-of-a-subquery-under-case-is-an-internal-error.py`. **Found by** a model testing the fixes of functions.
+Script: `sql/strict-function-of-a-subquery-under-case-is-an-internal-error.py`. **Found by** a model testing the fixes of functions.
 
 **How it showed.** The query gave `XX000`, with "columns are still free" in the log. 0.4.0 has it too.
 
-**Cause.** Not confirmed. The script's docstring has a guess.
+**Cause.** A subquery's guard can read another subquery, as a strict call's does. A `CASE` around both guarded only those that it saw, so the guard read a third, unguarded copy.
+How that copy came to leave a column free was not traced.
 
-No fix has been tried.
+**Fix.** `Subqueries.withGuards` also reaches the subqueries in guards, and on the left of an `IN`.
+
+**Failed attempt.** Adding guards at any depth while removing them only at the top. A key of `GROUP BY` then no longer matched its use under `CASE`.
+
+**Test.** Lines of `inlining.sql`. **Cost.** None was measured.

@@ -1,8 +1,18 @@
-# A subquery that no row reaches fails its query
+# A subquery that no row reached failed its query
 
-Open. Script: `sql/unreached-in-subquery-fails-its-query.sql`. **Found by** a model checking two guarantees of 0.3.0's manual that had just been put back. 0.4.0 has it too.
+Script: `sql/unreached-in-subquery-fails-its-query.sql`. **Found by** a model checking two guarantees of 0.3.0's manual that had just been put back. 0.4.0 has it too.
 
-**How it shows.** An uncorrelated `IN` under `CASE`, `OR` or `COALESCE` gives its subquery's error though no row reaches it. So does a set-returning function for a row past the `LIMIT`.
-The probe by which the guarantees had been tested had only correlated scalar subqueries.
+**How it showed.** An uncorrelated `IN` under `CASE`, `OR` or `COALESCE` gave its subquery's error though no row reached it. So did a set-returning function for a row past the `LIMIT`,
+and, as a model fixing advisory locks found, a correlated subquery's condition.
 
-The cause has not been traced, and no fix was tried.
+**Cause.** A join computes its keys for all its rows, and only filters and groups were guarded. Expansions and subqueries lay below the limit, and raise their errors at once.
+
+**Fix.** Under a guard, a join's input whose key could fail is empty while no outer row reaches it (`SubqueryGate`). Under an order and a constant limit, a subquery that could fail
+is joined in after the limit, and a call's error is carried there (`LateResults`).
+
+**Failed attempts.** Looking only at the join with the outer row missed joins within the subquery, and errors that pass through aggregates, windows and unions.
+Doing the same for a `LIMIT` that is a parameter made the plan number all its rows: the first 2 of 6 million then took over 30 s. So that case is left.
+
+**Test.** Lines of `inlining.sql`.
+
+**Cost.** Such a plan has a semi join without a key, or a second top-k, and its view is computed again after the raise. Nothing else was timed.

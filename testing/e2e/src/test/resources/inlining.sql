@@ -107,4 +107,19 @@ EXECUTE within (5, 6)
 -- A key whose value is known before any row is
 SELECT pg_typeof(a)::text, pg_typeof(a) IS NULL, count(*) FROM i_t GROUP BY ROLLUP (pg_typeof(a))
 SELECT count(*) FROM i_t GROUP BY ROLLUP (pg_typeof(a)) HAVING pg_typeof(a) IS NULL
+CREATE FUNCTION a_of(x int) RETURNS int LANGUAGE sql STABLE AS 'SELECT count(*)::int FROM i_t WHERE id <> x'
+SELECT id, a_of(1) + 1, (SELECT 2) + 1 FROM i_t GROUP BY ROLLUP (id, a_of(1), (SELECT 2))
+-- Subqueries and set-returning calls that no row reaches
+CREATE MATERIALIZED VIEW zeroed (id, n) AS VALUES (1, 1), (2, 2), (3, 0)
+CREATE FUNCTION strict_plus(x bigint, y bigint) RETURNS bigint IMMUTABLE STRICT RETURN x + y
+SELECT CASE WHEN n > 0 THEN strict_plus(n, (SELECT max(u.id / z.n) FROM zeroed u)) END FROM zeroed z
+SELECT CASE WHEN n > 0 THEN (SELECT id FROM zeroed u WHERE u.id = 2 / z.n) IN (SELECT id FROM zeroed) END FROM zeroed z
+SELECT id < 5 OR id IN (SELECT 2 / n FROM zeroed) FROM zeroed
+SELECT id < 3 OR id IN (SELECT 2 / n FROM zeroed) FROM zeroed
+SELECT id < 2 OR id IN (SELECT 3 + n FROM zeroed) FROM zeroed
+SELECT id < 5 OR id IN (SELECT sum(2 / n) FROM zeroed UNION ALL SELECT 1) FROM zeroed
+SELECT id < 5 OR id IN (SELECT u.id FROM zeroed u JOIN zeroed v ON v.id = 2 / u.n) FROM zeroed
+SELECT id, generate_series(1, 2 / n) FROM zeroed ORDER BY id LIMIT 2 OFFSET 1
+SELECT id, generate_series(1, generate_series(1, 2 / n)) FROM zeroed ORDER BY id LIMIT 5
+SELECT id, (SELECT count(*) FROM zeroed u WHERE u.id / z.n > 0) FROM zeroed z ORDER BY id LIMIT 2
 DROP SCHEMA i CASCADE; DROP TABLE orders.i_t

@@ -312,7 +312,7 @@ final class Grouping {
             requireGrouped(column);
             return column;
         }
-        Column unguarded = keys.get(context.subqueries.placeholder(subquery.unguarded()));
+        Column unguarded = keys.get(context.subqueries.unguarded(column));
         Expr rewritten = unguarded != null ? unguarded : rewrittenSubqueries.get(column);
         if (rewritten == null) {
             BitSet free = subquery.rows().free();

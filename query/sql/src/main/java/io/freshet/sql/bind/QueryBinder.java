@@ -41,8 +41,11 @@ final class QueryBinder {
 
     Selection bind(Query query, Scope outer) {
         Scope scope = CommonTable.define(query.with(), outer, context);
+        LateResults late = new LateResults(context);
         Selection body = switch (query.body()) {
-            case Query.Select select -> SelectBinder.bind(context, select, query.order(), scope);
+            case Query.Select select ->
+                SelectBinder.bind(
+                        context, select, query.order(), query.limit() == null || query.withTies() ? null : late, scope);
             case Query.Values values -> sorted(values(values, scope), query, scope);
             case Query.SetOperation operation -> sorted(setOperation(operation, scope), query, scope);
         };
@@ -54,15 +57,13 @@ final class QueryBinder {
         }
         Expr offset = count(query.offset(), "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE, scope);
         Expr limit = count(query.limit(), "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE, scope);
-        Rel rel = body.rel();
-        if (query.order().isEmpty()
-                && limit instanceof Expr.Literal(Datum.Word(long most), SqlType _)
-                && offset instanceof Expr.Literal(Datum skipped, SqlType _)) {
-            long rows = most + (skipped.isNull() ? 0 : skipped.word());
-            rel = rows < 0 ? rel : Recursion.stoppedAfter(rows, rel, body.order());
-        }
+        Rel rel = new Selection(body.rel(), body.fields(), body.order(), offset, limit)
+                .end()
+                .filter(_ -> query.order().isEmpty())
+                .map(rows -> Recursion.stoppedAfter(rows, body.rel(), body.order()))
+                .orElse(body.rel());
         Selection cut = new Selection(rel, body.fields(), body.order(), offset, limit);
-        return query.withTies() ? cut.withTies(query.order().size(), context) : cut;
+        return query.withTies() ? cut.withTies(query.order().size(), context) : late.cut(cut);
     }
 
     private Expr count(@Nullable Expression written, String clause, SqlState ifNegative, Scope scope) {

@@ -6,6 +6,7 @@ import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.function.HostedCalls;
 import io.freshet.plan.SortKey;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.OrderItem;
@@ -50,13 +51,15 @@ final class SelectBinder {
         this.arrival = from.order();
     }
 
-    static Selection bind(Context context, Query.Select select, List<OrderItem> order, Scope outer) {
+    /** @param late null unless a LIMIT follows */
+    static Selection bind(
+            Context context, Query.Select select, List<OrderItem> order, @Nullable LateResults late, Scope outer) {
         Scope scope = outer.nested(Clause.OUTPUT);
         Input from = new FromBinder(context, scope).bind(select.from());
-        return new SelectBinder(context, select, scope.seeing(from.names()), from).bind(order);
+        return new SelectBinder(context, select, scope.seeing(from.names()), from).bind(order, late);
     }
 
-    private Selection bind(List<OrderItem> orderBy) {
+    private Selection bind(List<OrderItem> orderBy, @Nullable LateResults late) {
         if (select.from().isEmpty()
                 && select.items().stream().anyMatch(item -> item.value().equals(new Expression.Star(List.of())))) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
@@ -159,11 +162,20 @@ final class SelectBinder {
                     order);
             rel = firsts.rel();
             arrival = firsts.order();
-            expand(arrays, List.copyOf(sets.values()));
+            expand(arrays, List.copyOf(sets.values()), late);
             return Selection.ordered(context.subqueries.attach(rel, Field.values(fields)), fields, arrival);
         }
-        expand(arrays, List.copyOf(sets.values()));
-        rel = context.subqueries.attach(rel, results);
+        // Without an order any row may be among the first, and DISTINCT or a sort by the elements needs them all.
+        LateResults deferred = (order.isEmpty() && filtered.order().isEmpty())
+                        || select.distinct()
+                        || !distinctOn.isEmpty()
+                        || sortsByAny(sets.values(), distinctOn, order)
+                        || rel.acts()
+                        || Lists.concat(results, arrays).stream().anyMatch(HostedCalls::actIn)
+                ? null
+                : late;
+        expand(arrays, List.copyOf(sets.values()), deferred);
+        rel = deferred == null ? context.subqueries.attach(rel, results) : deferred.attach(rel, results, order);
         return select.distinct() ? distinct(fields, order) : firstOfEach(rel, distinctOn, fields, order);
     }
 
@@ -190,12 +202,13 @@ final class SelectBinder {
                 .intersects(ColumnIds.usedBy(columns));
     }
 
-    private void expand(List<Expr> arrays, List<Column> elements) {
+    private void expand(List<Expr> arrays, List<Column> elements, @Nullable LateResults late) {
         rel = SetCalls.expand(
                 rel,
                 arrays,
                 elements,
                 context,
+                late,
                 place -> arrival = Orders.then(arrival, Orders.ascending(List.of(place))));
     }
 
@@ -224,7 +237,7 @@ final class SelectBinder {
             Clause.GROUP_BY.checkWindowFunction();
         }
 
-        expand(List.copyOf(calls.keySet()), List.copyOf(calls.values()));
+        expand(List.copyOf(calls.keySet()), List.copyOf(calls.values()), null);
         if (!calls.isEmpty()) {
             level.addInputs(rel.keep(List.copyOf(calls.values())));
         }

@@ -18,6 +18,7 @@ import io.freshet.sql.rel.Sort;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -109,6 +110,14 @@ record Selection(Rel rel, List<Field> fields, List<Sort> order, Expr offset, Exp
                 ? rows.topK(List.of(), keys, skipped.getAsLong(), most.getAsLong(), null)
                 : byNumber(rows, keys, context);
         return new Selection(top, fields, Lists.map(order, sort -> sort.map(input::orderedColumn)), NO_COUNT, NO_COUNT);
+    }
+
+    /** The offset and the limit together, if they are constants that end the rows. */
+    Optional<Long> end() {
+        return limit instanceof Expr.Literal(Datum.Word(long most), SqlType _)
+                        && offset instanceof Expr.Literal(Datum skipped, SqlType _)
+                ? Optional.of(most + (skipped.isNull() ? 0 : skipped.word())).filter(rows -> rows >= 0)
+                : Optional.empty();
     }
 
     /** Counts that are known only later, such as parameters, filter the numbered rows. */

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The set-returning functions of a select list. Each stands for a column of its array's elements, until the rows are expanded. */
 final class SetCalls {
@@ -60,7 +61,13 @@ final class SetCalls {
     }
 
     /** Expands the calls in step, as PostgreSQL does, and those that take others' results after them. */
-    static Rel expand(Rel input, List<Expr> arrays, List<Column> columns, Context context, Consumer<Column> places) {
+    static Rel expand(
+            Rel input,
+            List<Expr> arrays,
+            List<Column> columns,
+            Context context,
+            @Nullable LateResults late,
+            Consumer<Column> places) {
         if (arrays.isEmpty()) {
             return input;
         }
@@ -74,9 +81,9 @@ final class SetCalls {
         List<Expr> first = Lists.map(ready, arrays::get);
         Column place = context.ids.fresh(SqlType.INT8);
         places.accept(place);
-        Rel rows = context.subqueries
-                .attach(input, first)
-                .expand(first, Lists.append(Lists.map(ready, columns::get), place));
-        return expand(rows, Lists.map(later, arrays::get), Lists.map(later, columns::get), context, places);
+        Rel wide = context.subqueries.attach(input, first);
+        List<Column> added = Lists.append(Lists.map(ready, columns::get), place);
+        Rel rows = late == null ? wide.expand(first, added) : late.expand(wide, first, added);
+        return expand(rows, Lists.map(later, arrays::get), Lists.map(later, columns::get), context, late, places);
     }
 }

@@ -186,17 +186,29 @@ final class DependentJoins {
     }
 
     private Unnested unnest(Rel inner) {
-        BitSet bound = outer.columnSet();
         Hazards hazards = new Hazards(outer.columnSet(), !guard.equals(Exprs.TRUE));
+        if (!hazards.guarded() || !outer.canBeRepeated() || !hazards.inComparedValues(inner)) {
+            return unnest(inner, hazards);
+        }
+        SubqueryGate gate = new SubqueryGate(hazards, ids);
+        Unnested unnested = unnest(gate.placedIn(inner), hazards);
+        return new Unnested(
+                gate.openedBy(Domain.askingForNoCall(reaching(Rel.UNIT)), unnested.rel()), unnested.conditions());
+    }
+
+    private Unnested unnest(Rel inner, Hazards hazards) {
         boolean hazardous = hazards.guarded() ? hazards.areIn(inner) : hazards.inKeys(inner);
         Optional<Unnested> lifted = hazardous && outer.canBeRepeated()
                 ? Optional.empty()
-                : new Lifter(bound, ids).lift(inner).map(this::guarded);
-        return lifted.orElseGet(() -> {
-            bound.andNot(base.columnSet());
-            Rel source = inner.dependsOn(bound) || ColumnIds.uses(guard, bound) ? outer : base;
-            return Domain.unnest(source.filter(guard), inner, hazards.guarded(), ids);
-        });
+                : new Lifter(outer.columnSet(), ids).lift(inner).map(this::guarded);
+        return lifted.orElseGet(() -> Domain.unnest(reaching(inner), inner, hazards.guarded(), ids));
+    }
+
+    /** The outer rows that pass the guard, with the columns that this relation reads. */
+    private Rel reaching(Rel inner) {
+        BitSet joined = outer.columnSet();
+        joined.andNot(base.columnSet());
+        return (inner.dependsOn(joined) || ColumnIds.uses(guard, joined) ? outer : base).filter(guard);
     }
 
     /** With conditions that compute nothing which could fail for the outer rows that the guard turns away. */

@@ -57,7 +57,7 @@ final class Domain {
     }
 
     /** The outer query may stop at a LIMIT, so its copy must leave the calls in its conditions to it. */
-    private static Rel askingForNoCall(Rel rel) {
+    static Rel askingForNoCall(Rel rel) {
         if (!rel.acts()) {
             return rel;
         }

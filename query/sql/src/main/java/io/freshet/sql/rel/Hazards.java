@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds where a subquery could fail on its own rows, which no outer row may be asking for.
@@ -48,6 +49,26 @@ record Hazards(BitSet outer, boolean guarded) {
                                         .toList()));
     }
 
+    /** In the keys of its joins, that with the outer row included. A join computes those for all its rows, whichever outer rows there are. */
+    boolean inComparedValues(Rel rel) {
+        return anyPart(rel, part -> part.step().inputs().stream().anyMatch(input -> comparesFailingValue(part, input)));
+    }
+
+    /** The same for one input of its topmost operator. */
+    boolean comparesFailingValue(Rel rel, Rel input) {
+        Stream<Expr> tests = switch (rel.step()) {
+            case Step.Filter filter ->
+                Exprs.conjuncts(filter.predicate()).stream().filter(test -> ColumnIds.uses(test, outer));
+            case Step.Join join -> Exprs.conjuncts(join.condition()).stream();
+            default -> Stream.empty();
+        };
+        List<Expr> own = tests.flatMap(
+                        test -> test instanceof Expr.Compare ? test.children().stream() : Stream.of(test))
+                .filter(side -> !ColumnIds.uses(side, outer) && ColumnIds.uses(side, input.columnSet()))
+                .toList();
+        return !own.isEmpty() && mayFail(input, own);
+    }
+
     static boolean mayFail(Rel input, List<Expr> values) {
         return values.stream().anyMatch(Hazards::canFail) || holdsErrors(input, ColumnIds.usedBy(values));
     }
@@ -59,16 +80,25 @@ record Hazards(BitSet outer, boolean guarded) {
     }
 
     private static boolean holdsErrors(Rel rel, BitSet columns) {
-        if (rel.step() instanceof Step.Project(Rel input, List<Expr> values)) {
-            return mayFail(
-                    input,
-                    IntStream.range(0, values.size())
-                            .filter(i -> columns.get(rel.columns().get(i).index()))
-                            .mapToObj(values::get)
-                            .toList());
-        }
-        return rel.step().inputs().stream()
-                .anyMatch(input -> input.columnSet().intersects(columns) && holdsErrors(input, columns));
+        return rel.columnSet().intersects(columns)
+                && switch (rel.step()) {
+                    case Step.Project(Rel input, List<Expr> values) -> mayFail(input, giving(columns, rel, values));
+                    case Step.Union(List<Rel> branches) ->
+                        branches.stream().anyMatch(branch -> mayFail(branch, giving(columns, rel, branch.columns())));
+                    case Step.Aggregate aggregate -> mayFail(aggregate.input(), aggregate.expressions());
+                    case Step.Window window
+                    when ColumnIds.usedBy(rel.addedColumns()).intersects(columns) ->
+                        mayFail(window.input(), window.expressions()) || holdsErrors(window.input(), columns);
+                    case Step other -> other.inputs().stream().anyMatch(input -> holdsErrors(input, columns));
+                };
+    }
+
+    /** Of the values of all its columns, those of these. */
+    private static List<Expr> giving(BitSet columns, Rel rel, List<? extends Expr> values) {
+        return IntStream.range(0, values.size())
+                .filter(i -> columns.get(rel.columns().get(i).index()))
+                .<Expr>mapToObj(values::get)
+                .toList();
     }
 
     private static boolean canFail(Expr value) {

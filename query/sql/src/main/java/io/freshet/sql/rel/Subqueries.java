@@ -5,6 +5,7 @@ import io.freshet.core.SqlException;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
+import io.freshet.expr.function.HostedCalls;
 import io.freshet.plan.JoinKind;
 import java.util.BitSet;
 import java.util.Collection;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -44,23 +46,40 @@ public final class Subqueries {
 
     /** A part of an expression, with its subqueries computed only for the rows that reach it, where that can matter. */
     public Expr guarded(Expr part, Supplier<Expr> reached) {
-        return !occurIn(part)
-                ? part
-                : Exprs.replaceColumns(part, column -> {
-                    Subquery s = find(column);
-                    return s == null || !s.canFailForSomeOuterRow()
-                            ? column
-                            : placeholder(
-                                    new Subquery(s.kind(), s.rows(), s.value(), Exprs.and(reached.get(), s.guard())));
-                });
+        return withGuards(
+                part,
+                (s, guard) -> s.canFailForSomeOuterRow() ? Exprs.and(reached.get(), guard) : guard,
+                new HashMap<>(),
+                Rel.UNIT);
+    }
+
+    /** Changes the guard of each subquery that the input lacks, and of those that its guard or the left side of its IN reads. */
+    private Expr withGuards(Expr part, BiFunction<Subquery, Expr, Expr> change, Map<Column, Column> done, Rel input) {
+        if (!occurIn(part)) {
+            return part;
+        }
+        for (Column column : missing(List.of(part), input)) {
+            if (!done.containsKey(column)) {
+                Subquery s = subquery(column);
+                Expr value = withGuards(s.value(), change, done, s.rows());
+                Expr guard = change.apply(s, withGuards(s.guard(), change, done, Rel.UNIT));
+                done.put(column, placeholder(new Subquery(s.kind(), s.rows(), value, guard)));
+            }
+        }
+        return Exprs.replaceColumns(
+                part, column -> input.columns().contains(column) ? column : done.getOrDefault(column, column));
     }
 
     /** The same wherever it is written. */
     public Expr unguarded(Expr part) {
-        return Exprs.replaceColumns(part, column -> {
-            Subquery s = find(column);
-            return s == null ? column : placeholder(s.unguarded());
-        });
+        return withGuards(part, (_, _) -> Exprs.TRUE, new HashMap<>(), Rel.UNIT);
+    }
+
+    /** Whether a subquery in these could fail for some rows of the input and not for others, and none has an effect. */
+    public boolean canFailFor(Rel input, List<Expr> expressions) {
+        List<Subquery> all = Lists.map(missing(expressions, input), this::subquery);
+        return all.stream().noneMatch(s -> s.rows().acts() || HostedCalls.actIn(s.value()))
+                && all.stream().anyMatch(s -> s.canFailForSomeOuterRow() && needs(s).intersects(input.columnSet()));
     }
 
     /** The subquery that this column stands for, if it is a placeholder. */
@@ -146,6 +165,10 @@ public final class Subqueries {
             return joins(wideLeft, left).join(kind, wideRight, condition).keep(own);
         }
         if (kind == JoinKind.FULL) {
+            // It may be only a guard that reads the other side.
+            if (!unguarded(on).equals(on)) {
+                return join(kind, left, right, unguarded(on));
+            }
             throw SqlException.unsupported("a subquery that uses both sides of a FULL JOIN in its condition");
         }
         return joins(left, left)

@@ -24,17 +24,15 @@ public record Subquery(Kind kind, Rel rows, Expr value, Expr guard) {
         return kind == Kind.EXISTS ? SqlType.BOOLEAN : value.type();
     }
 
-    public Subquery unguarded() {
-        return new Subquery(kind, rows, value, Exprs.TRUE);
-    }
-
     /** Whether some outer row's values, or the rows that it asks for, could make a filter, join or key inside it fail. */
     boolean canFailForSomeOuterRow() {
         BitSet outer = Exprs.columns(value);
         outer.andNot(rows.columnSet());
+        Hazards hazards = new Hazards(rows.free(), true);
         return (kind == Kind.EXISTS && failsOn(value, outer))
                 || failsOn(rows, rows.free())
-                || new Hazards(rows.free(), true).areIn(rows)
+                || hazards.areIn(rows)
+                || hazards.inComparedValues(rows)
                 || (kind == Kind.EXISTS && Hazards.mayFail(rows, List.of(value)));
     }
 
