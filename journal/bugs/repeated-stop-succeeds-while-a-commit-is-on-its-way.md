@@ -13,7 +13,8 @@ Gateways that start later now also release such a target, and throw its load awa
 **Rejected, on paper.** Stopping the sink first, and dropping it only once that is sure: a `CASCADE` would take two commits, and a sink whose target is gone could never be dropped.
 
 **A refused login after a restart** still gives `40003`, though mostly nothing is on its way. The script's third case shows that something can be, and the two look alike to a gateway that has lost its memory.
-The error now names the way out: a new sink with a login that works ends the doubt by its claim.
+The error now names the way out: a new sink with a login that works ends the doubt by its claim. `bugs/promise/drop-of-a-sink-that-cannot-log-in-is-in-doubt-after-a-restart.py` is open.
+A mark on the gateway's disk would tell them apart for an idle sink. It was not built: a gateway that returns on an old copy of its disk would then vouch for a commit that is still on its way.
 
 **Test.** `SinkRulesTest.aRunThatHasEndedStaysInTheCatalogUntilAGatewayRemovesIt`, and the repeated `DROP` in `TableIntegrityTest.aStopDoesNotSucceedWhileACommitIsUnanswered`.
 
