@@ -17,7 +17,7 @@ cluster = Cluster(
 witness = cluster.connect(2)
 witness.execute("CREATE TABLE a.t (id int PRIMARY KEY, body text)")
 witness.execute("CREATE TABLE a.big (id int PRIMARY KEY, body text)")
-pids = [node["pid"] for node in cluster.nodes()]
+pids = {node["name"]: node["pid"] for node in cluster.nodes()}
 broken = []
 ROW = "INSERT INTO a.t VALUES (1, '')"
 
@@ -144,5 +144,7 @@ except psycopg.Error as error:
     answer = str(error)
 check("connections", "too many" in answer and attempt(sessions[0], "SELECT 1") == [(1,)], answer)
 
-check("nodes", pids == [node["pid"] for node in cluster.nodes()], "none may have ended")
+nodes = {node["name"]: node for node in cluster.nodes()}
+ended = [nodes[name] for name, pid in pids.items() if nodes[name]["pid"] != pid]
+check("nodes", nodes.keys() == pids.keys() and not ended, ended or "none may have ended")
 verdict(not broken, broken or "every limit refused cleanly")

@@ -24,6 +24,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -50,6 +51,9 @@ public final class PostgresChecker implements Callable<Integer> {
     /** Off by default, as it is for users. {@code SourceStatement.SetHold} has its gain and cost, and when to turn it on. */
     @Option(names = "--hold", description = "Install the hold on every source.")
     private boolean withHold;
+
+    @Option(names = "--random", paramLabel = "SECONDS", description = "Then play random faults for this long.")
+    private int randomSeconds;
 
     @Option(names = "--seed", description = "Of the load and the victims. The default is a new one.")
     private long seed = new SplittableRandom().nextLong(1_000_000_000);
@@ -118,6 +122,10 @@ public final class PostgresChecker implements Callable<Integer> {
                 boolean isWell = inspector.awaitWhole() && audit.awaitCurrent();
                 for (String name : names) {
                     isWell = isWell && audit.play(name, random.split());
+                }
+                Instant end = Instant.now().plusSeconds(randomSeconds);
+                while (isWell && Instant.now().isBefore(end)) {
+                    isWell = audit.play(faults.draw(random), random.split());
                 }
                 audit.finish(heads);
             }

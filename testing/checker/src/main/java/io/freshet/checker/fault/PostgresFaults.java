@@ -7,7 +7,10 @@ import io.freshet.servers.PostgresCluster;
 import io.freshet.servers.PostgresServer;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /** The faults of PostgreSQL sources. Each strikes one source, and only the views that read it may stall. */
 public record PostgresFaults(PostgresSource lagging, PostgresSource cutOff, PostgresSource promoted) {
@@ -39,6 +42,19 @@ public record PostgresFaults(PostgresSource lagging, PostgresSource cutOff, Post
             case "kill:decoder" -> Fault.Aftermath.of(killDecoder(stage));
             default -> Faults.named(name).play(stage);
         };
+    }
+
+    /** Draws one of these, a trial with servers of its own, or a blow to a kind of node that the cluster has. */
+    public String draw(SplittableRandom random) {
+        List<String> names = new ArrayList<>(USUAL);
+        if (promoted.hasFailedOver()) {
+            names.remove("promotion");
+        }
+        names.addAll(Faults.matching("postgres/*"));
+        Stream.of("*:controller*", "*:store*", "*:capture", "*:worker", "*:gateway")
+                .map(Faults::matching)
+                .forEach(names::addAll);
+        return Faults.draw(names, random);
     }
 
     private Limits lag(Stage stage) throws SQLException {

@@ -26,6 +26,7 @@ public enum Promise {
     PRIVILEGES,
     GUARDED,
     FOLLOWED,
+    SPARED,
     CLEAR_ERRORS,
     LUMEN,
     FRESH,

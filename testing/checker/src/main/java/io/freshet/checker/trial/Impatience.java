@@ -1,8 +1,10 @@
 package io.freshet.checker.trial;
 
+import io.freshet.checker.cluster.Gateway;
 import io.freshet.checker.cluster.Node;
 import io.freshet.checker.cluster.Pause;
 import io.freshet.checker.judge.Promise;
+import io.freshet.servers.Relay;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -26,7 +28,19 @@ final class Impatience {
      * first is overwritten through the other gateway 3 s later, and must stay so.
      */
     static void hangUp(Scene scene) throws IOException {
-        List<Node> gateway = scene.named(scene.gateways.get(1).name());
+        hangUpOn(scene, scene.gateways.get(1));
+    }
+
+    /** The same behind a proxy, which can't pass a client's end on while its bytes wait. */
+    static void hangUpBehindProxy(Scene scene) throws IOException {
+        Gateway far = scene.gateways.get(1);
+        try (Relay proxy = new Relay(far.sqlPort())) {
+            hangUpOn(scene, new Gateway(far.name(), "127.0.0.1", proxy.port(), far.httpPort(), far.password()));
+        }
+    }
+
+    private static void hangUpOn(Scene scene, Gateway far) throws IOException {
+        List<Node> gateway = scene.named(far.name());
         for (boolean isPaused : List.of(true, false)) {
             String table = scene.table(SOURCE, "overwritten", "pipeline int PRIMARY KEY, word text");
             String events = scene.table(SOURCE, "events", "id int PRIMARY KEY");
@@ -35,7 +49,7 @@ final class Impatience {
             for (int length : PIPELINES) {
                 Wire wire = new Wire();
                 wires.add(wire);
-                scene.session(scene.gateways.get(1), wire.properties())
+                scene.session(far, wire.properties())
                         .require(
                                 "INSERT INTO %s VALUES (%d, '')".formatted(table, length), set(table, length, "first"));
             }

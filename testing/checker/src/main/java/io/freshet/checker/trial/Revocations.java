@@ -1,13 +1,17 @@
 package io.freshet.checker.trial;
 
 import io.freshet.checker.cluster.Gateway;
+import io.freshet.checker.cluster.Pause;
 import io.freshet.checker.judge.Promise;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Map;
 
 /** A right is taken from a role that has a session on another gateway. */
 record Revocations(Scene scene, Session admin, Session reader, String view, String role) {
     private static final String SOURCE = "orders";
+    private static final String DENIED = "42501";
+    private static final String UNAVAILABLE = "57P03";
 
     /** First that gateway is cut off together with the view's stores, and then there is a storm. */
     static void play(Scene scene) throws IOException {
@@ -24,10 +28,14 @@ record Revocations(Scene scene, Session admin, Session reader, String view, Stri
                 scene.nodes(
                         node -> node.name().equals(far.name()) || node.role().equals("store")),
                 trial::revoke);
+        trial.admin.persist(trial.revocation());
+        trial.awaitDenial();
         try (Loops loops = new Loops()) {
             loops.add(50, () -> {
                 trial.grant();
-                trial.revoke();
+                if (trial.revoke()) {
+                    trial.awaitDenial();
+                }
             });
             Storm.around(scene, SOURCE);
         }
@@ -38,12 +46,37 @@ record Revocations(Scene scene, Session admin, Session reader, String view, Stri
         reader.persist("TABLE " + view);
     }
 
-    private void revoke() {
-        if (admin.attempt("REVOKE SELECT ON " + view + " FROM " + role).isOk()) {
-            scene.check(
-                    Promise.PRIVILEGES,
-                    !reader.attempt("TABLE " + view).isOk(),
-                    reader + " read " + view + " after its REVOKE had succeeded");
+    private String revocation() {
+        return "REVOKE SELECT ON " + view + " FROM " + role;
+    }
+
+    /** Says whether it succeeded. The role then reads at once. */
+    private boolean revoke() {
+        boolean isRevoked = admin.attempt(revocation()).isOk();
+        if (isRevoked) {
+            var _ = isAnsweredDespiteFaults();
         }
+        return isRevoked;
+    }
+
+    private void awaitDenial() {
+        Instant end = Instant.now().plus(Session.PATIENCE);
+        while (!isAnsweredDespiteFaults()) {
+            Scene.require(Instant.now().isBefore(end), reader + " neither read " + view + " nor was denied it");
+            Pause.millis(50);
+        }
+    }
+
+    /** An error that comes of a fault says nothing of the role's rights. Any other answer must be a denial. */
+    private boolean isAnsweredDespiteFaults() {
+        Answer answer = reader.attempt("TABLE " + view);
+        if (answer.isConnectionLost() || answer.state().equals(UNAVAILABLE)) {
+            return false;
+        }
+        scene.check(
+                Promise.PRIVILEGES,
+                answer.state().equals(DENIED),
+                reader + " got " + answer + " of " + view + " after its REVOKE had succeeded");
+        return true;
     }
 }

@@ -24,6 +24,7 @@ public final class Trials {
         trials.put("transactions/change-nothing", Transactions::changeNothing);
         trials.put("transactions/replays", Transactions::replays);
         trials.put("transactions/upserts-from-views", ViewWrites::upserts);
+        trials.put("transactions/serials", Serials::play);
         trials.put("migrations/copy-and-drop", Migrations::copyAndDrop);
         trials.put("migrations/savepoints", Migrations::savepoints);
         trials.put("migrations/paused-gateway", Migrations::pastPausedGateway);
@@ -36,6 +37,7 @@ public final class Trials {
         trials.put("logins/while-down", Logins::whileDown);
         trials.put("logins/before-kill", Logins::justBeforeKill);
         trials.put("impatience/hang-up", Impatience::hangUp);
+        trials.put("impatience/behind-a-proxy", Impatience::hangUpBehindProxy);
         trials.put("impatience/fetch-timeout", Impatience::fetchTimeout);
         trials.put("spills/table", Spills::table);
         trials.put("spills/view-copy", Spills::viewCopy);
@@ -60,6 +62,7 @@ public final class Trials {
         trials.put("postgres/two-promotions", UpstreamFaults::twoPromotions);
         trials.put("postgres/erased", UpstreamFaults::erased);
         trials.put("postgres/capture-disks", UpstreamFaults::captureDisks);
+        trials.put("postgres/shared-target", SharedTarget::play);
         SequencedMap<String, Fault> faults = new LinkedHashMap<>();
         trials.forEach((name, trial) -> faults.put(name, stage -> play(trial, stage)));
         return faults;
