@@ -22,7 +22,7 @@ The last doesn't count if a view of the written table gives those rows.
 
 ## Cost
 
-- A checked write takes about four times as long. A model testing it saw 11.7 s for 100,000 rows, where 0.4.0 took 2.8 s. It is linear: at loads of 100 to 250, the primary used 3.3 s of CPU for 25,000 rows, 13 to 15 s for 100,000,
+- A checked write takes longer. [At first](bugs/checked-upsert-of-many-rows-is-slow.md) it took four times as long or more.
   and 45 s for 300,000. Sending a call's lookups together, ahead of its writes, gained nothing. It has not been profiled.
 - It sends two steps for each row, so it reaches the 32 MB that savepoints allow with about half the rows.
 - `DO NOTHING`, and an upsert that sets only some columns, now wait for their view as `UPDATE ... FROM` does. In a block they conflict if one of their keys comes or goes.

@@ -65,7 +65,9 @@ record Recorded(
 
     @SuppressWarnings("ReferenceEquality")
     private boolean hasStatementOf(Operation other) {
-        return statement() == statementOf(other);
+        return (operation instanceof Operation.Read own && other instanceof Operation.Read read)
+                ? own.scan() == read.scan() && own.digested() == read.digested()
+                : statement() == statementOf(other);
     }
 
     static Object statementOf(Operation operation) {

@@ -31,7 +31,10 @@ final class EachRow {
     private final long nowMicros;
     private final List<RowBatch> returned = new ArrayList<>();
     private final RowBuilder builder = new RowBuilder();
-    private List<Operation> unsent = new ArrayList<>();
+    /** They go ahead of the call's writes: only a run of one statement is sent, weighed and compiled once. */
+    private final List<Operation> lookups = new ArrayList<>();
+
+    private final List<Operation> unsent = new ArrayList<>();
     private boolean started;
     private long unsentBytes;
     private long changed;
@@ -75,25 +78,24 @@ final class EachRow {
         if (found != null) {
             Operation.Read read = found.read(row, nowMicros);
             unsentBytes += read.parameters().length;
-            unsent.add(read);
+            lookups.add(read);
         }
         unsent.add(new Operation.Change(write, parameters, nowMicros));
     }
 
     private CompletableFuture<Done> send() {
-        List<Operation> call = unsent;
+        int firstWrite = lookups.size();
+        List<Operation> call = new ArrayList<>(lookups);
+        call.addAll(unsent);
         long bytes = unsentBytes;
-        unsent = new ArrayList<>();
+        lookups.clear();
+        unsent.clear();
         unsentBytes = 0;
         job.memory().add(bytes);
         return source.write(job, call).thenCompose(effects -> {
             // Each effect has batches of its own, which take more room than their few rows.
             Batches rows = new Batches();
-            for (int i = 0; i < call.size(); i++) {
-                if (call.get(i) instanceof Operation.Read) {
-                    continue;
-                }
-                Effect effect = effects.get(i);
+            for (Effect effect : effects.subList(firstWrite, call.size())) {
                 changed += effect.count();
                 for (RowBatch batch : effect.rows()) {
                     for (RowBatch.Cursor row = batch.cursor(); row.next(); ) {
