@@ -4,13 +4,14 @@ import contextlib
 import os
 import socket
 import threading
+import time
 
 import psycopg
 from harness import PORT
 
 
-def connect_by_proxy(cluster, gateway, *, gives_up=False):
-    """If it `gives_up`, the proxy closes the gateway's connection once it has failed to pass a message on."""
+def connect_by_proxy(cluster, gateway, *, gives_up=False, round_trip=0):
+    """If it `gives_up`, the proxy closes the gateway's connection once it has failed to pass a message on, which takes a `round_trip` to show."""
     door = socket.create_server(("127.0.0.1", PORT + 290))
     upstream = socket.create_connection(("127.0.0.1", cluster.sql_port(gateway)))
 
@@ -25,6 +26,7 @@ def connect_by_proxy(cluster, gateway, *, gives_up=False):
         threading.Thread(target=relay, args=(client, upstream), daemon=True).start()
         relay(upstream, client)
         if gives_up:
+            time.sleep(round_trip)
             upstream.shutdown(socket.SHUT_RDWR)
         threading.Event().wait()
 

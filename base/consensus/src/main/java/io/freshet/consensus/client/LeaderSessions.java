@@ -53,9 +53,8 @@ public final class LeaderSessions {
         List.copyOf(sessions).forEach(Session::begin);
     }
 
-    /** Before this process started, the group may have committed until this time by the wall clock. */
-    public void noteEarlierRun(long wallMicros) {
-        long ageMicros = Math.clamp(env.wallMicros() - wallMicros, 0, TimeUnit.DAYS.toMicros(365));
+    /** Before this process started, the group may have committed until this long ago. */
+    public void noteEarlierRun(long ageMicros) {
         order.noteCommit(env.nanoTime() - TimeUnit.MICROSECONDS.toNanos(ageMicros));
     }
 

@@ -9,6 +9,7 @@ import io.freshet.consensus.client.WriterLink;
 import io.freshet.consensus.raft.RaftEngine;
 import io.freshet.consensus.raft.RaftMessage;
 import io.freshet.consensus.storage.CheckpointLog;
+import io.freshet.consensus.storage.LogAge;
 import io.freshet.consensus.storage.LogEntry;
 import io.freshet.consensus.storage.MemberFiles;
 import io.freshet.consensus.storage.RaftLog;
@@ -100,7 +101,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
             checkpoints.load(this::recover);
         });
         this.sessions = new LeaderSessions(env);
-        sessions.noteEarlierRun(MemberFiles.lastEntryMicros(env.disk()));
+        LogAge.microsAtStart(env).ifPresent(sessions::noteEarlierRun);
         this.diskRoom = new DiskRoom(env, members.size(), settings.diskReserveBytes());
         Calls.serve(env.network(), Transfer.PROTOCOL, new TransferServer(ledger, checkpoints, checkpointer));
         Calls.serve(

@@ -25,7 +25,7 @@ public final class MemberFiles {
     }
 
     /** A time by the wall clock after which it has stored no entry, or 0. */
-    public static long lastEntryMicros(Disk disk) {
+    static long lastEntryMicros(Disk disk) {
         return pathsIn(disk, CHECKPOINTS, ENTRIES).stream()
                 .mapToLong(disk::writtenMicros)
                 .max()

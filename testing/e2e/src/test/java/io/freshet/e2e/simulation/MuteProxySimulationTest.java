@@ -78,11 +78,13 @@ class MuteProxySimulationTest {
         assertThat(succeed(one, "SELECT v FROM a.kept")).isEqualTo("new");
     }
 
-    @Test
-    void norDoesOneWhoseSourceHasRestartedSince() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3600})
+    void norDoesOneWhoseSourceHasRestartedSince(int jumpSeconds) {
         succeed(proxy, OLD);
         holdUp(true, OLD);
         succeed(one, "UPDATE a.kept SET v = 'new'");
+        sim.config().sourceVoters("a").forEach(voter -> sim.node(voter).jumpClock(ofSeconds(jumpSeconds)));
         sim.config().sourceVoters("a").forEach(voter -> sim.node(voter).restart());
 
         assertThat(release().state()).isEqualTo("57P03");
