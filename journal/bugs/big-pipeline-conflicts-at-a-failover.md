@@ -13,6 +13,9 @@
 **Cost.** A transaction of over 32 MB is written once to the gateway's disk, on its loop, and not synced. That was not timed. The file is given up if it would take more than an eighth of the free space, and a failover is then `40001` as before.
 Such a transaction still can't be rolled back to a savepoint.
 
+**Left** (`promise/big-pipeline-without-scratch-space-conflicts-at-a-failover`). Without the file, the statements exist nowhere after the failover, so the transaction must fail.
+Calling that `53100` was weighed and not built: a lone `INSERT ... SELECT` is run again on `40001`, and clients' retries mend the rest.
+
 ## A lone query
 
 The developer found by reading that a `SELECT` whose scans don't fit one request could get `40001` too. It insists, but that ends with its primary, and a commit could come between its scans. It now starts again.

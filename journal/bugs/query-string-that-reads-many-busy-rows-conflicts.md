@@ -10,6 +10,16 @@ Script: `promise/query-string-that-reads-a-view-and-many-busy-rows-conflicts`. F
 
 **Test.** `MixedReadsSimulationTest.aQueryStringReadsAViewAndThenManyBusyRows`.
 
-**Cost.** That try scans the table, and its writers wait meanwhile. A string that so reads more than three busy tables can still run out of tries.
+**Cost.** The table's writers wait for that try.
 
 The first script and test passed without the fix. One statement changed all their rows, so holding one row held them all.
+
+## Many busy tables
+
+Script: `promise/query-string-that-reads-a-view-and-many-busy-tables-conflicts`. Five tries for each table still ran out at the fourth.
+
+**Fix.** After four reads in all, each miss stands for its table. After five tables, the next try holds every table of their sources that its role may read. It no longer scans a table to hold it.
+
+**Test.** `MixedReadsSimulationTest.aQueryStringReadsAViewAndThenManyBusyTables`.
+
+**Cost.** From about the tenth try on, writers of tables that the string never reads wait for it too.

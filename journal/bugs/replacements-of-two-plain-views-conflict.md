@@ -11,3 +11,17 @@ Script: `promise/replacements-of-two-plain-views-conflict.py`. **Found by** a mo
 **Test.** `ReplacementsSimulationTest.replacementsOfTwoPlainViewsUnderOneReportTakeTurns`.
 
 **Cost.** A view that both reach is filled again for each, and its readers may wait for the first of those fills.
+
+## Two that one view reads itself
+
+Script: `promise/replacements-of-two-plain-views-of-one-view-conflict`. Found by a model testing that fix: 43 of its 106 blocks still got `40001`.
+
+**Cause.** There were two. Only a `COMMIT` waited for a closing switch, while any later statement of a block lays its DDL over the newest catalog. And two blocks that plan the same view again
+each rested on its present plan, and overtook each other's drafts.
+
+**Fix.** Planning a statement waits for the switch too, and so does replacing a plain view or function. A view that only follows is planned again from what the other has committed (`Followers`),
+and a commit waits while another fills such a view. No attempt failed.
+
+**Test.** `ReplacementsSimulationTest.soDoThoseOfTwoThatOneViewReadsItself`.
+
+**Cost.** Such a statement waits for as long as the other's fill takes, as it would for a lock in PostgreSQL. A gateway that hears of the other's whole switch only after it has sent its own commit still gives `40001`.

@@ -43,3 +43,19 @@ Neither was released. **Test.** `suchABlockSeesNeitherErrorsOfLaterRowsNorLaterT
 
 Another model got such an error from a later row of a second source (`wrong/repeatable-block-gets-an-error-from-another-sources-later-row`), since only a read that succeeded was held to one state.
 A data error now passes the same check. **Test.** `anErrorOfAnotherSourceMustFitOneStateToo`.
+
+## Reading a row that has changed
+
+Script: `promise/repeatable-block-conflicts-over-a-changed-row`. It is what the fix above left.
+
+**Cause.** The block knew no position at which its answers had held, so it could only show that a row had never changed.
+
+**Fix.** The primary names such a position with each answer. After a change, the replicas answer at the last one. That replaces the question for the head, and the search of the log.
+An error that the block was given has no position, so after one the conflict stands.
+
+**Tests.** `MixedReadsSimulationTest.aBlockWhoseAnswersHaveChangedReadsOnWhereTheyLastHeld`, which replaces the first test above, and `norDoesItGoBackBehindAnErrorThatItWasGiven`.
+
+**Cost.** A few bytes in each answer, and a round trip less. It needs cluster version 6. Until the raise such a block conflicts, as in 0.4.0.
+
+**Left** (`promise/repeatable-block-conflicts-over-a-second-source`). After the change, a view or another source still gives `40001`, and so does any read after DDL. A moment at the first read would mend the former.
+It was not built: every such block would then need the controller, which P89 forbids for those that go on to write.

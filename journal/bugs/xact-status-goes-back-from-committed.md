@@ -26,4 +26,7 @@ Script: `promise/xact-status-waits-for-a-source-that-was-never-used`. Found by t
 
 **Cost.** One message for such a transaction, from cluster version 6 on.
 
-**Left.** Every source is still needed if no write had been answered, if all followed a savepoint, or if the primary has changed. In the first two cases the source that is down may really have committed it.
+At first only that primary's memory had it, so a failover lost it (`promise/xact-status-waits-for-other-sources-after-a-failover`). It is now logged, at the price of one small entry. The same test shows that.
+
+**Left** (`promise/xact-status-of-a-block-without-writes-needs-every-source`). Every source is still needed if no write had been answered, or if all followed a savepoint. The source that is down may then really have committed it,
+as the test's first transaction has. Only a second log in the path of that commit could tell, which P43 and P89 forbid. A voter that has since started from a checkpoint has forgotten the entry too.

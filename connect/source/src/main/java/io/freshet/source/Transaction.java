@@ -5,6 +5,7 @@ import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.SqlError;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -77,4 +78,7 @@ public interface Transaction {
 
     /** Whether {@link #forgetHistory} would free its memory at once, and not only after the next answer. */
     boolean canForgetNow();
+
+    /** A committed position at which all its answers held, if the primary has named one. */
+    OptionalLong heldAt();
 }

@@ -2,6 +2,7 @@ package io.freshet.consensus.write;
 
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
+import java.util.LinkedHashSet;
 
 /** The transactions with ids that one log has committed, and those that it has promised never to commit. */
 public final class Fates {
@@ -15,9 +16,12 @@ public final class Fates {
     private static final int COMMITTED_WORDS = 1 << 16;
 
     private static final int BARRED_WORDS = 1 << 14;
+    private static final int MOST_TIED = 1 << 14;
 
     private final RecentIds committed = new RecentIds(COMMITTED_WORDS);
     private final RecentIds barred = new RecentIds(BARRED_WORDS);
+    /** The latest transactions that can commit at no other source. No image has them: forgetting one only means that those must be asked too. */
+    private final LinkedHashSet<TransactionId> tied = new LinkedHashSet<>();
 
     /** The whole state, for a checkpoint. */
     public record Image(RecentIds.Image committed, RecentIds.Image barred) {}
@@ -46,6 +50,16 @@ public final class Fates {
         if (!committed.contains(id)) {
             barred.add(id);
         }
+    }
+
+    public void tie(TransactionId transaction) {
+        if (tied.add(transaction) && tied.size() > MOST_TIED) {
+            tied.removeFirst();
+        }
+    }
+
+    public boolean isTied(TransactionId transaction) {
+        return tied.contains(transaction);
     }
 
     public Image image() {

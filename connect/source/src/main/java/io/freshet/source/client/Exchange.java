@@ -70,7 +70,7 @@ final class Exchange extends WriteRequest<WriterProtocol.Request, WriterProtocol
                 if (commits()) {
                     writer.noteReceipt(Receipt.byteSize(done.effects()));
                 }
-                transaction.onDone(this, withRows(done.effects()), done.position(), done.kept());
+                transaction.onDone(this, withRows(done.effects()), done);
             }
             case WriterProtocol.Failed failed -> transaction.onFailed(withRows(failed.effects()), failed.error());
             case WriterProtocol.Lost lost -> transaction.onLost(lost.error());

@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,10 @@ final class RemoteTransaction implements Transaction {
     /** How many operations the primary's workspace holds. */
     private long keptSteps;
 
+    /** A position at which the answers of the first {@link #heldSteps} operations held. */
+    private @Nullable Long heldAt;
+
+    private long heldSteps;
     private @Nullable TransactionId id;
     private @Nullable Requester requester;
     private @Nullable Exchange inFlight;
@@ -183,6 +188,11 @@ final class RemoteTransaction implements Transaction {
     }
 
     @Override
+    public OptionalLong heldAt() {
+        return heldAt != null && heldSteps == history.size() ? OptionalLong.of(heldAt) : OptionalLong.empty();
+    }
+
+    @Override
     public long mark() {
         return history.size();
     }
@@ -226,9 +236,10 @@ final class RemoteTransaction implements Transaction {
     }
 
     /** The request ran. The effects are those of the calls that it carried. */
-    void onDone(Exchange exchange, List<TransactionResult.Effect> effects, long position, boolean kept) {
+    void onDone(Exchange exchange, List<TransactionResult.Effect> effects, WriterProtocol.Done done) {
+        long position = done.position();
         inFlight = null;
-        keptSteps = kept ? exchange.endStep : 0;
+        keptSteps = done.kept() ? exchange.endStep : 0;
         committed = position != TransactionResult.NO_POSITION;
         if (exchange.then == WriterProtocol.Then.COMMIT) {
             history.closeSpool();
@@ -248,6 +259,10 @@ final class RemoteTransaction implements Transaction {
             TransactionResult result =
                     new TransactionResult.Done(own, call.commits() ? position : TransactionResult.NO_POSITION);
             answers.add(() -> answer(call, result));
+        }
+        if (callsInFlight > 0) {
+            heldAt = done.heldAt();
+            heldSteps = history.size();
         }
         answers.forEach(Runnable::run);
         sendNext();

@@ -97,6 +97,6 @@ public final class Rehearsal {
             net.nextPage((table, key, oldRow, newRow) -> Changes.append(changes, table, key, oldRow, newRow));
         }
         Changes.of(changes.toBytes()).forEach(database::write);
-        WriterProtocol.PROTOCOL.replies().encode(new WriterProtocol.Done(0, job.effects(), 1, false));
+        WriterProtocol.PROTOCOL.replies().encode(new WriterProtocol.Done(0, job.effects(), 1, false, null));
     }
 }

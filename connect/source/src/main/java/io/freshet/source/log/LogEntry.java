@@ -92,6 +92,11 @@ public sealed interface LogEntry {
     @Tag(14)
     record Bar(TransactionId transaction) implements LogEntry {}
 
+    /** The transaction with this id can commit at no other source. */
+    @Tag(31)
+    @Since(6)
+    record Tie(TransactionId transaction) implements LogEntry {}
+
     /** The writer needs no receipt for a request below {@code below}, except for the {@code open} ones. */
     @Tag(15)
     record Answered(long writer, long below, long[] open) implements LogEntry {}
@@ -144,6 +149,7 @@ public sealed interface LogEntry {
                     SparseSeal _,
                     EmptyCommit _,
                     Bar _,
+                    Tie _,
                     Answered _,
                     Doubting _,
                     Archive _,
@@ -169,6 +175,7 @@ public sealed interface LogEntry {
                     Index _,
                     EmptyCommit _,
                     Bar _,
+                    Tie _,
                     Answered _,
                     Doubting _,
                     Archive _,

@@ -149,6 +149,7 @@ public final class Database implements MapOwner {
             }
             case LogEntry.EmptyCommit commit ->
                 addReceipt(new Receipts.Issued(commit.receipt(), TransactionResult.NO_POSITION));
+            case LogEntry.Tie tie -> receipts.fates().tie(tie.transaction());
             case LogEntry.Bar bar -> receipts.fates().bar(bar.transaction());
             case LogEntry.Answered answered -> receipts.retain(answered);
             case LogEntry.Archive(long tableId) -> {

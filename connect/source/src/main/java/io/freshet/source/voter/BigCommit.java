@@ -148,6 +148,6 @@ final class BigCommit {
                             context.recentWrites().recordEverything(proposer.head());
                             onEnded.run();
                         },
-                        position -> submission.succeed(effects, position, false)));
+                        position -> submission.succeed(effects, position)));
     }
 }

@@ -8,7 +8,6 @@ import io.freshet.consensus.write.TransactionId;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.state.Database;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -18,7 +17,6 @@ import java.util.function.Consumer;
  * have been told that the transaction is aborted.
  */
 final class Clearance {
-    private static final int MOST_TIED = 1 << 14;
 
     private final Database database;
     private final Proposer proposer;
@@ -26,9 +24,6 @@ final class Clearance {
 
     /** How many entries about each transaction have been proposed and not applied. */
     private final Map<TransactionId, Integer> deciding = new HashMap<>();
-
-    /** The latest transactions that can commit at no other source. Forgetting one only means that those must be asked too. */
-    private final LinkedHashSet<TransactionId> tied = new LinkedHashSet<>();
 
     Clearance(Database database, Proposer proposer, Runnable onDecided) {
         this.database = database;
@@ -69,14 +64,12 @@ final class Clearance {
     }
 
     void noteTied(TransactionId transaction) {
-        if (tied.add(transaction) && tied.size() > MOST_TIED) {
-            tied.removeFirst();
-        }
+        proposer.propose(new LogEntry.Tie(transaction));
     }
 
     private Fate fateOf(TransactionId transaction) {
         Fate fate = fates().of(transaction);
-        return fate == Fate.ABORTED && tied.contains(transaction) ? Fate.ABORTED_AT_ITS_SOURCE : fate;
+        return fate == Fate.ABORTED && fates().isTied(transaction) ? Fate.ABORTED_AT_ITS_SOURCE : fate;
     }
 
     /** Logs an entry that decides a transaction, behind every commit so far. */

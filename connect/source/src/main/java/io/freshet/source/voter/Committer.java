@@ -91,8 +91,8 @@ final class Committer {
      * Answers a job whose transaction goes on. The counts of writes need no quorum, since the commit will run or check
      * them again, so they wait only if they could betray a transaction that is not yet acknowledged.
      */
-    void answerOpen(Submission submission, Job job, boolean isKept) {
-        Runnable answer = () -> submission.succeed(job.effects(), TransactionResult.NO_POSITION, isKept);
+    void answerOpen(Submission submission, Job job, boolean isKept, long heldAt) {
+        Runnable answer = () -> submission.answerOpen(job.effects(), isKept, heldAt);
         if (!submission.reads() && job.workspace().observed() <= acknowledgements.acknowledged()) {
             answer.run();
         } else {
@@ -282,7 +282,7 @@ final class Committer {
 
     private void answerCommitted(Submission submission, Job job, long position) {
         List<TransactionResult.Effect> effects = job.effects();
-        whenAcknowledged(job, () -> submission.succeed(effects, position, false));
+        whenAcknowledged(job, () -> submission.succeed(effects, position));
     }
 
     private void whenAcknowledged(Job job, Runnable answer) {

@@ -54,6 +54,8 @@ final class Lane implements Committer.Guard {
 
         /** Set if a commit touched the workspace while the job only read an image. */
         boolean spoiled;
+        /** The head just before that. */
+        long spoiledAfter;
 
         /** Set once the job has run, while its commit waits for the writer's lease. */
         boolean awaitingLease;
@@ -123,6 +125,7 @@ final class Lane implements Committer.Guard {
             return true;
         }
         current.spoiled = current.mayBeSpoiled();
+        current.spoiledAfter = proposer.head();
         return current.spoiled;
     }
 
@@ -232,6 +235,7 @@ final class Lane implements Committer.Guard {
 
     private void makeWay() {
         if (current != null && current.away && current.mayBeSpoiled() && !queue.isEmpty()) {
+            current.spoiledAfter = heldAt(current);
             current.spoiled = true;
             aside.add(current);
             context.returned().hold(current.job.returnedBytes());
@@ -274,7 +278,7 @@ final class Lane implements Committer.Guard {
             } else {
                 kept.keep(submission, job.workspace());
             }
-            committer.answerOpen(submission, job, true);
+            committer.answerOpen(submission, job, true, heldAt(finished));
             endJob();
         } else if (job.workspace().isSmall()) {
             commitSmall(finished);
@@ -297,6 +301,11 @@ final class Lane implements Committer.Guard {
         if (!finished.awaitingLease) {
             endJob();
         }
+    }
+
+    /** The last position at which all that the job has read is known to have held. */
+    private long heldAt(Current job) {
+        return job.spoiled ? job.spoiledAfter : proposer.head();
     }
 
     private void endJob() {

@@ -305,7 +305,7 @@ final class Scheduler {
             lane.add(submission);
         } else if (!committer.refuse(submission, job)) {
             if (!submission.commits()) {
-                committer.answerOpen(submission, job, false);
+                committer.answerOpen(submission, job, false, proposer.head());
             } else if (!job.workspace().isSmall()) {
                 lane.add(submission);
             } else {
@@ -334,7 +334,7 @@ final class Scheduler {
         }
         proposer.whenAcknowledged(() -> {
             if (issued != null && issued.receipt().effects() != null) {
-                submission.succeed(issued.receipt().effects(), issued.position(), false);
+                submission.succeed(issued.receipt().effects(), issued.position());
             } else {
                 submission.fail(List.of(), issued == null ? RECEIPTS_LOST : RESULT_LOST);
             }

@@ -1,6 +1,7 @@
 package io.freshet.source.voter;
 
 import io.freshet.consensus.write.Stamp;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.source.TransactionResult;
 import io.freshet.source.execute.Job;
@@ -93,8 +94,13 @@ record Submission(WriterSession session, WriterProtocol.Run run, List<Job.Call> 
                 restarts.isEmpty() ? null : restarts);
     }
 
-    void succeed(List<TransactionResult.Effect> effects, long position, boolean kept) {
-        session.send(new WriterProtocol.Done(run.id(), effects, position, kept));
+    void succeed(List<TransactionResult.Effect> effects, long position) {
+        session.send(new WriterProtocol.Done(run.id(), effects, position, false, null));
+    }
+
+    void answerOpen(List<TransactionResult.Effect> effects, boolean kept, long heldAt) {
+        session.send(new WriterProtocol.Done(
+                run.id(), effects, TransactionResult.NO_POSITION, kept, ClusterVersion.spoken() >= 6 ? heldAt : null));
     }
 
     void refuse() {

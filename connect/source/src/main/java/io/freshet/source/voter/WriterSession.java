@@ -126,7 +126,7 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
             case WriterProtocol.Done done
             when TransactionResult.rowBytes(done.effects()) > maxBytes ->
                 bulk.add(new WriterProtocol.Done(
-                        done.id(), queueRows(done.id(), done.effects()), done.position(), done.kept()));
+                        done.id(), queueRows(done.id(), done.effects()), done.position(), done.kept(), done.heldAt()));
             case WriterProtocol.Failed failed
             when TransactionResult.rowBytes(failed.effects()) > maxBytes ->
                 bulk.add(new WriterProtocol.Failed(

@@ -182,9 +182,16 @@ public final class WriterProtocol {
      *
      * @param effects those of the steps that had no expectation
      * @param kept whether the primary keeps the workspace
+     * @param heldAt for an open transaction, a position at which all its answers so far held
      */
     @Tag(2)
-    public record Done(long id, List<TransactionResult.Effect> effects, long position, boolean kept) implements Reply {}
+    public record Done(
+            long id,
+            List<TransactionResult.Effect> effects,
+            long position,
+            boolean kept,
+            @Since(6) @Nullable Long heldAt)
+            implements Reply {}
 
     /** The transaction has ended. The effects are those before the step that failed. */
     @Tag(3)

@@ -173,7 +173,7 @@ public final class Replanner {
      * New definitions of the views that use a plain view or function, and whose plans hold a query that this catalog has replaced. That
      * need not be its last one, since an earlier replacement may have yet to take over.
      */
-    static List<ViewDef> usersOf(long inlined, Catalog catalog, LongSupplier newIds) {
+    public static List<ViewDef> usersOf(long inlined, Catalog catalog, LongSupplier newIds) {
         Set<Long> editions = OutdatedViews.editionsIn(catalog);
         Replanner replanner = new Replanner(
                 catalog,

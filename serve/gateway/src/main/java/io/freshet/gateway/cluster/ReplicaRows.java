@@ -1,6 +1,7 @@
 package io.freshet.gateway.cluster;
 
 import io.freshet.core.KeyRange;
+import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.Allowance;
@@ -42,7 +43,7 @@ public final class ReplicaRows<T> implements RowSource, SourceReader.Sink<T> {
     private final Claim memory = new Claim();
     private final Function<SourceReader.Sink<T>, SourceReader.Stream> start;
     private final Function<T, RowBatch> toRows;
-    private final String notKeptMessage;
+    private final SqlError ifNotKept;
     private final Queue<T> chunks = new ArrayDeque<>();
     private final Signal changed = new Signal();
     private SourceReader.@Nullable Stream stream;
@@ -56,11 +57,11 @@ public final class ReplicaRows<T> implements RowSource, SourceReader.Sink<T> {
             Env env,
             Function<SourceReader.Sink<T>, SourceReader.Stream> start,
             Function<T, RowBatch> toRows,
-            String notKeptMessage) {
+            SqlError ifNotKept) {
         this.env = env;
         this.start = start;
         this.toRows = toRows;
-        this.notKeptMessage = notKeptMessage;
+        this.ifNotKept = ifNotKept;
     }
 
     /** Some columns of a table's rows as they were at a position. */
@@ -70,15 +71,8 @@ public final class ReplicaRows<T> implements RowSource, SourceReader.Sink<T> {
             int[] columns,
             long position,
             UnaryOperator<RowBatch> toRows,
-            String notKeptMessage) {
-        return of(
-                cluster,
-                table,
-                columns,
-                null,
-                (stream, sink) -> stream.snapshot(position, sink),
-                toRows,
-                notKeptMessage);
+            SqlError ifNotKept) {
+        return of(cluster, table, columns, null, (stream, sink) -> stream.snapshot(position, sink), toRows, ifNotKept);
     }
 
     /** Some columns of a table's rows, as {@code read} asks for them. */
@@ -89,7 +83,7 @@ public final class ReplicaRows<T> implements RowSource, SourceReader.Sink<T> {
             @Nullable Narrowing narrowing,
             BiConsumer<SourceReader.RowStream, SourceReader.Sink<SourceReader.TableRows>> read,
             UnaryOperator<RowBatch> toRows,
-            String notKeptMessage) {
+            SqlError ifNotKept) {
         Selection selection = new Selection(List.of(Selection.TableColumns.of(table, columns)), new KeyRange(0, 1));
         return new ReplicaRows<SourceReader.TableRows>(
                 cluster.env(),
@@ -100,7 +94,7 @@ public final class ReplicaRows<T> implements RowSource, SourceReader.Sink<T> {
                     return stream;
                 },
                 chunk -> toRows.apply(chunk.rows()),
-                notKeptMessage);
+                ifNotKept);
     }
 
     @Override
@@ -109,7 +103,7 @@ public final class ReplicaRows<T> implements RowSource, SourceReader.Sink<T> {
             stream = start.apply(this);
         }
         if (notKept) {
-            throw new SqlException(SqlState.SNAPSHOT_TOO_OLD, notKeptMessage);
+            throw ifNotKept.toException();
         }
         if (converted == null) {
             return null;

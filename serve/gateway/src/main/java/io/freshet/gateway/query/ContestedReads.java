@@ -2,14 +2,13 @@ package io.freshet.gateway.query;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.Exprs;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.TableDef;
 import io.freshet.source.Operation;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 
 /**
  * The reads at primaries that a transaction's earlier tries could not show to have held at their moments. Insisting keeps
@@ -24,25 +24,24 @@ import java.util.function.BiFunction;
  */
 public final class ContestedReads {
     private static final long MAX_BYTES = 1 << 20;
-    private static final int MOST_OF_A_TABLE = 4;
+    private static final int MOST_READS = 4;
+    private static final int MOST_TABLES = 4;
 
     private final Set<TableRead> reads = new LinkedHashSet<>();
-    private final Set<TableDef> wholeTables = new HashSet<>();
+    private final Set<TableDef> wholeTables = new LinkedHashSet<>();
     private long bytes;
 
-    /** Each try finds only its first busy row, so after a few the whole table stands for them. */
+    /** Each try finds only its first busy row, so after a few the whole table stands for them, and after a few tables their sources. */
     void add(TableRead read) {
         TableDef table = read.table();
         if (wholeTables.contains(table) || reads.contains(read)) {
             return;
         }
-        if (bytes + read.byteSize() <= MAX_BYTES
-                && reads.stream().filter(other -> other.table().equals(table)).count() < MOST_OF_A_TABLE) {
+        if (bytes + read.byteSize() <= MAX_BYTES && reads.size() < MOST_READS) {
             reads.add(read);
             bytes += read.byteSize();
         } else {
             wholeTables.add(table);
-            reads.add(TableRead.ofAllRows(table, new BitSet()));
         }
     }
 
@@ -58,12 +57,22 @@ public final class ContestedReads {
      * @param primary runs operations at a source, as part of the transaction
      */
     public CompletableFuture<Done> watch(
-            Catalog catalog, BiFunction<String, List<Operation>, CompletableFuture<?>> primary) {
+            Catalog catalog,
+            Predicate<TableDef> mayRead,
+            BiFunction<String, List<Operation>, CompletableFuture<?>> primary) {
         Map<String, List<Operation>> bySource = new TreeMap<>();
         for (TableRead read : reads) {
             if (catalog.table(read.table().id()).filter(read.table()::equals).isPresent()) {
                 bySource.computeIfAbsent(read.input().source(), _ -> new ArrayList<>())
                         .add(read.watching());
+            }
+        }
+        for (TableDef table : wholeTables.isEmpty() ? List.<TableDef>of() : catalog.tables()) {
+            if (wholeTables.contains(table) || (isWhole(table.source()) && mayRead.test(table))) {
+                // A scan is watched from its start, however few rows it goes on to read.
+                Operation.Scan none = new Operation.Scan(table, Exprs.TRUE, List.of(), 0);
+                bySource.computeIfAbsent(table.source(), _ -> new ArrayList<>())
+                        .add(new Operation.Read(none, new byte[0], 0, true));
             }
         }
         CompletableFuture<Done> all = Futures.done();
@@ -72,6 +81,11 @@ public final class ContestedReads {
                     done -> primary.apply(each.getKey(), each.getValue()).thenApply(_ -> done));
         }
         return all.exceptionallyCompose(failure -> CompletableFuture.failedFuture(explain(failure)));
+    }
+
+    private boolean isWhole(String source) {
+        return wholeTables.size() > MOST_TABLES
+                && wholeTables.stream().anyMatch(table -> table.source().equals(source));
     }
 
     /** A condition may fail on a row that this try would never have given it, so that error is not the client's. */

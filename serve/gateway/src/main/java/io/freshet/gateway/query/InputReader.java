@@ -64,6 +64,9 @@ final class InputReader {
     /** The source whose primary could answer, but is spared a long scan. */
     private @Nullable String spared;
 
+    /** Where the replicas answer in place of that primary, if they do. */
+    private @Nullable Long pastPosition;
+
     private InputSizes sizes = InputSizes.UNKNOWN;
 
     private List<Premise> names = List.of();
@@ -208,47 +211,38 @@ final class InputReader {
         });
     }
 
-    /** Once a repeatable transaction's answers have changed, it may still read the rows that have not. */
+    /** Once a repeatable transaction's answers have changed, the replicas answer for it, at the last position at which those held. */
     private CompletableFuture<Map<Input, List<RowBatch>>> readRepeatably(long enough) {
         String source = primary;
         MixedReads mixed = source == null ? null : scope.mixedReads();
         if (source == null || mixed == null || !scope.mayOutdate(source)) {
             return readAtPrimary(enough);
         }
-        MixedReads.Start start = mixed.starts.get(source);
-        if (start == null) {
-            long version = cluster.catalog().version();
-            return head(source)
-                    .thenCompose(head -> readAtPrimary(enough).thenApply(rows -> {
-                        mixed.starts.put(source, new MixedReads.Start(head.position(source), version));
-                        return rows;
-                    }));
-        }
-        return readAtPrimary(enough)
-                .exceptionallyCompose(
-                        failure -> Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE) && scope.mayOutdate(source)
-                                ? readUnchanged(enough, start, failure)
-                                : CompletableFuture.failedFuture(failure));
+        long version = mixed.firstVersions.computeIfAbsent(
+                source, _ -> cluster.catalog().version());
+        return readAtPrimary(enough).exceptionallyCompose(failure -> {
+            CompletableFuture<Map<Input, List<RowBatch>>> failed = CompletableFuture.failedFuture(failure);
+            if (!Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE)
+                    || !scope.mayOutdate(source)
+                    || cluster.catalog().version() != version) {
+                return failed;
+            }
+            // A transaction that will go on to write is better off with its conflict than with a wait for the replicas.
+            return ReplicaScan.isPrompt(cluster, job, tables.getFirst().scan().table())
+                    .thenCompose(isPrompt -> isPrompt && turnToThePast(source, mixed)
+                            ? CompletableFuture.completedFuture(Map.of())
+                            : failed);
+        });
     }
 
-    /** A transaction that will go on to write is better off with its conflict than with a wait for the replicas. */
-    private CompletableFuture<Map<Input, List<RowBatch>>> readUnchanged(
-            long enough, MixedReads.Start start, Throwable conflict) {
-        if (cluster.catalog().version() != start.catalogVersion()) {
-            return CompletableFuture.failedFuture(conflict);
+    private boolean turnToThePast(String source, MixedReads mixed) {
+        scope.outdate(source).ifPresent(position -> mixed.pastPositions.put(source, position));
+        Long position = mixed.pastPositions.get(source);
+        if (position != null
+                && Frontier.of(source, position).covers(scope.minFrontier().restrict(List.of(source)))) {
+            pastPosition = position;
         }
-        return ReplicaScan.isPrompt(cluster, job, tables.getFirst().scan().table())
-                .thenCompose(isPrompt -> isPrompt
-                        ? readAtPrimary(enough, scope::readOutdated)
-                        : CompletableFuture.failedFuture(conflict))
-                .thenCompose(rows -> agreement
-                        .requireUnchangedSince(tables.stream().map(this::readOf).toList(), start.position())
-                        .thenApply(_ -> rows))
-                // An error may come from a row that has changed.
-                .exceptionallyCompose(_ -> {
-                    job.checkpoint();
-                    return CompletableFuture.failedFuture(conflict);
-                });
+        return pastPosition != null;
     }
 
     /** Insisting keeps rows still only once they have been read, and a write's keys are not known before its query has run. */
@@ -513,16 +507,21 @@ final class InputReader {
                                     ScanSize.giving(InputSizes.of(read.rows()), view.filter()));
                         });
             case Input.Table table
-            when at == null || fromPrimary.containsKey(table) -> {
+            when (at == null && pastPosition == null) || fromPrimary.containsKey(table) -> {
                 List<RowBatch> rows = fromPrimary.getOrDefault(table, List.of());
                 yield CompletableFuture.completedFuture(
                         new Answer(RowSource.of(rows), null, sizes.of(table).withGiven(InputSizes.of(rows))));
             }
             case Input.Table table -> {
                 ReplicaScan scan = readOf(table)
-                        .at(Check.notNull(at, "a moment").moment().frontier().position(table.source()));
+                        .at(
+                                at == null
+                                        ? Check.notNull(pastPosition, "a position")
+                                        : at.moment().frontier().position(table.source()));
+                SqlState ifGone = scope.snapshot() == null ? SqlState.SNAPSHOT_TOO_OLD : SqlState.SERIALIZATION_FAILURE;
                 yield job.evaluate(() -> scan.narrowing(values))
-                        .thenApply(narrowing -> new Answer(scan.open(cluster, narrowing), null, sizes.of(table)));
+                        .thenApply(
+                                narrowing -> new Answer(scan.open(cluster, narrowing, ifGone), null, sizes.of(table)));
             }
             case Input.Computed relation ->
                 job.evaluate(() -> values(relation.arguments()))

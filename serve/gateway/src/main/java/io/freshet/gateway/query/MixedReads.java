@@ -39,16 +39,15 @@ public final class MixedReads implements AutoCloseable {
     /** For each built-in source that has been read, its latest read. */
     private final Map<String, TableRead> latest = new TreeMap<>();
 
-    /** By source, where it stood before the first read that only its primary answered. */
-    final Map<String, Start> starts = new TreeMap<>();
+    /** By source, the catalog's version at the first read that only its primary answered. DDL leaves no trace in a source's log. */
+    final Map<String, Long> firstVersions = new TreeMap<>();
+    /** For each source whose answers have changed, the position at which it is read from then on. */
+    final Map<String, Long> pastPositions = new TreeMap<>();
 
     private boolean hasUnrepeatable;
 
     private final Claim memory = new Claim();
     private long bytes;
-
-    /** DDL leaves no trace in a source's log, so the catalog's version counts too. */
-    record Start(long position, long catalogVersion) {}
 
     /** Starts with no reads. {@code checkReplicaReads} runs {@link ReplicaReads#check} for a source. */
     public MixedReads(

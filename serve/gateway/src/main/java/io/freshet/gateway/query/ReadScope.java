@@ -7,6 +7,7 @@ import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.source.Operation;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -70,9 +71,9 @@ public interface ReadScope {
         return false;
     }
 
-    /** Like {@link #read}, but gives those answers up. From then on it conflicts wherever it would need them to hold. */
-    default CompletableFuture<List<List<RowBatch>>> readOutdated(Job job, String source, List<Operation> reads) {
-        return read(job, source, reads);
+    /** Gives those answers up, if it knows a position at which they held. From then on it conflicts wherever it needs them to hold still. */
+    default OptionalLong outdate(String source) {
+        return OptionalLong.empty();
     }
 
     /** Reads at the source's primary, as part of the transaction, and gives the rows of each read, which the job holds. */

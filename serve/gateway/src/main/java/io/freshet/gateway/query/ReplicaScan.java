@@ -47,7 +47,7 @@ record ReplicaScan(Input.Table input, Bindings bindings, long position) {
                     new Narrowing(Exprs.FALSE, List.of(), false, false),
                     (stream, sink) -> stream.snapshot(summary.get().head(), sink),
                     rows -> rows,
-                    "the head is gone");
+                    new SqlError(SqlState.SNAPSHOT_TOO_OLD, "the head is gone"));
             Job probe = new Job(cluster.env());
             Timer limit = cluster.env()
                     .schedule(
@@ -72,19 +72,21 @@ record ReplicaScan(Input.Table input, Bindings bindings, long position) {
         return Constants.fix(input.scan().where(), bindings);
     }
 
-    /** The rows that pass the filter, less any that the narrowing leaves out. */
-    RowSource open(Cluster cluster, Narrowing narrowing) {
-        return filtered(cluster, narrowing, (stream, sink) -> stream.snapshot(position, sink));
+    /** The rows that pass the filter, less any that the narrowing leaves out. {@code ifGone} is for a position that is no longer kept. */
+    RowSource open(Cluster cluster, Narrowing narrowing, SqlState ifGone) {
+        return filtered(cluster, narrowing, ifGone, (stream, sink) -> stream.snapshot(position, sink));
     }
 
     /** The rows that pass the filter among those that came or went after the position, up to a later one. */
     RowSource touched(Cluster cluster, long upto) {
-        return filtered(cluster, null, (stream, sink) -> stream.changes(position, upto, sink));
+        return filtered(
+                cluster, null, SqlState.SNAPSHOT_TOO_OLD, (stream, sink) -> stream.changes(position, upto, sink));
     }
 
     private RowSource filtered(
             Cluster cluster,
             @Nullable Narrowing narrowing,
+            SqlState ifGone,
             BiConsumer<SourceReader.RowStream, SourceReader.Sink<SourceReader.TableRows>> read) {
         TableDef table = input.scan().table();
         return ReplicaRows.of(
@@ -94,7 +96,7 @@ record ReplicaScan(Input.Table input, Bindings bindings, long position) {
                 narrowing,
                 read,
                 this::passing,
-                "source \"" + table.source() + "\" no longer keeps this transaction's moment");
+                new SqlError(ifGone, "source \"" + table.source() + "\" no longer keeps this transaction's moment"));
     }
 
     private RowBatch passing(RowBatch narrow) {
@@ -106,7 +108,8 @@ record ReplicaScan(Input.Table input, Bindings bindings, long position) {
     RowSource outputs(Cluster cluster) {
         List<Evaluator> outputs =
                 input.scan().outputs().stream().map(Evaluator::compile).toList();
-        return Rows.project(open(cluster, narrowing(Exprs.TRUE)), width(), outputs, bindings, false);
+        return Rows.project(
+                open(cluster, narrowing(Exprs.TRUE), SqlState.SNAPSHOT_TOO_OLD), width(), outputs, bindings, false);
     }
 
     private int width() {

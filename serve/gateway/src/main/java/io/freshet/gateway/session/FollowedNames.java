@@ -14,6 +14,7 @@ import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.statement.Planned;
+import io.freshet.gateway.transaction.ClosingSwitches;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
@@ -48,9 +49,12 @@ final class FollowedNames {
 
     /** Plans a statement. If a name is missing, this fails only once the catalog is that of {@code freshet.min_frontier}. */
     CompletableFuture<Planned> plan(Job job, CachedStatement statement) {
-        Supplier<CompletableFuture<Planned>> planning = () -> session.server
-                .statements()
-                .plan(job, statement, session.transactions.current(), session.settings.zone());
+        Supplier<CompletableFuture<Planned>> planning = () -> ClosingSwitches.outlast(
+                session.cluster,
+                job,
+                () -> session.server
+                        .statements()
+                        .plan(job, statement, session.transactions.current(), session.settings.zone()));
         return Futures.attempt(planning)
                 .exceptionallyCompose(failure -> lacksLabel(failure)
                         ? awaitLabels(job).thenCompose(_ -> planning.get())

@@ -184,6 +184,7 @@ final class StatementRunner {
             case Bound.Define define ->
                 new ZoneNotice(session, job, text)
                         .giveFor(define)
+                        .thenCompose(_ -> session.transactions.current().awaitTurnOf(job, define.changes()))
                         .thenCompose(_ -> names.checkTables(job, define, planned.catalog()))
                         .thenApply(writes::define);
             case Bound.ManageSource manage -> new SourceChanges(session).run(job, manage, planned.catalog());

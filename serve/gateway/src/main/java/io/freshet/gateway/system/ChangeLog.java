@@ -1,5 +1,6 @@
 package io.freshet.gateway.system;
 
+import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
@@ -108,7 +109,9 @@ final class ChangeLog {
         if (upto <= after) {
             return RowSource.of(List.of());
         }
-        String notKept = "source \"" + source + "\" no longer keeps the changes after position " + after;
+        SqlError notKept = new SqlError(
+                SqlState.SNAPSHOT_TOO_OLD,
+                "source \"" + source + "\" no longer keeps the changes after position " + after);
         List<TableDef> late = catalog.tablesOf(source).stream()
                 .filter(table -> table.copiedAt() > after && readable.test(table.id()))
                 .sorted(Comparator.comparingLong(TableDef::copiedAt))
@@ -119,7 +122,7 @@ final class ChangeLog {
             if (table.upstream() != null && table.upstream().replaces()) {
                 throw new SqlException(
                         SqlState.SNAPSHOT_TOO_OLD,
-                        notKept + ", because table " + table.qualifiedName()
+                        notKept.message() + ", because table " + table.qualifiedName()
                                 + " has been copied afresh since: read the tables again");
             }
             if (table.copiedAt() <= upto) {
@@ -132,7 +135,7 @@ final class ChangeLog {
         return new Concatenation(parts);
     }
 
-    private RowSource logged(Cluster cluster, String source, long after, long upto, String notKept) {
+    private RowSource logged(Cluster cluster, String source, long after, long upto, SqlError notKept) {
         return upto <= after
                 ? RowSource.of(List.of())
                 : new ReplicaRows<List<LoggedChange>>(
@@ -147,7 +150,7 @@ final class ChangeLog {
                         notKept);
     }
 
-    private RowSource firstRows(Cluster cluster, TableDef table, String notKept) {
+    private RowSource firstRows(Cluster cluster, TableDef table, SqlError notKept) {
         return ReplicaRows.ofTable(
                 cluster,
                 table,

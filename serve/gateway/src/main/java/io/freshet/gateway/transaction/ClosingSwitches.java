@@ -11,13 +11,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Has a commit wait for another transaction's switch that is in its way. That can't be given up, and waits for no transaction. */
-final class ClosingSwitches {
+public final class ClosingSwitches {
     private static final Duration POLL_PERIOD = Duration.ofMillis(20);
 
     private ClosingSwitches() {}
 
     /** Takes a step, which must have no effect if it is refused for that reason. */
-    static <T> CompletableFuture<T> outlast(Cluster cluster, Job job, Supplier<CompletableFuture<T>> step) {
+    public static <T> CompletableFuture<T> outlast(Cluster cluster, Job job, Supplier<CompletableFuture<T>> step) {
         long version = cluster.catalog().version();
         return Futures.attempt(step)
                 .exceptionallyCompose(failure -> Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE)

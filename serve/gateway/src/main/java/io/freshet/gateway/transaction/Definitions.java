@@ -11,6 +11,7 @@ import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
+import io.freshet.gateway.statement.Statements;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.Premise;
@@ -79,11 +80,34 @@ public final class Definitions {
     Catalog catalog() {
         Catalog latest = cluster.catalog();
         if (latest.version() != base.version()) {
-            overlaid = latest.apply(tentatively(changes));
+            overlaid = layOver(latest);
             visible = replaced.preview(overlaid);
             base = latest;
         }
         return visible;
+    }
+
+    private Catalog layOver(Catalog latest) {
+        try {
+            return latest.apply(tentatively(changes));
+        } catch (SqlException conflict) {
+            List<CatalogChange> renewed = withFollowersOf(latest, changes);
+            if (renewed.equals(changes)) {
+                throw conflict;
+            }
+            Catalog result = latest.apply(tentatively(renewed));
+            for (int i = 0; i < renewed.size(); i++) {
+                if (changes.set(i, renewed.get(i)) instanceof CatalogChange.ReplaceView(ViewDef old)) {
+                    replaced.renew(old, ((CatalogChange.ReplaceView) renewed.get(i)).view());
+                }
+            }
+            return result;
+        }
+    }
+
+    private List<CatalogChange> withFollowersOf(Catalog catalog, List<CatalogChange> made) {
+        return Followers.renewed(
+                made, catalog, () -> Statements.newId(cluster.env().random()));
     }
 
     /** Statements that are bound to these new tables tell their source that the catalog may never have them. */
@@ -96,10 +120,11 @@ public final class Definitions {
     }
 
     /** Adds a statement's changes, and returns what its client should be told of them. */
-    List<String> add(List<CatalogChange> statement) {
+    List<String> add(List<CatalogChange> bound) {
         hasBorrowed |= visible.borrows();
         Catalog before = catalog();
         hasBorrowed |= before.borrows();
+        List<CatalogChange> statement = withFollowersOf(overlaid, bound);
         List<CatalogChange> more = statement.stream()
                 .filter(change -> !(change instanceof Premise))
                 .toList();
@@ -262,8 +287,25 @@ public final class Definitions {
         return ClosingSwitches.outlast(cluster, job, () -> CompletableFuture.completedFuture(catalog()));
     }
 
+    /** Waits until no other transaction's switch is in the way of these changes. Any other refusal is left to {@link #add}. */
+    CompletableFuture<Done> awaitTurnOf(Job job, List<CatalogChange> more) {
+        return ClosingSwitches.outlast(cluster, job, () -> {
+            var _ = catalog();
+            try {
+                var _ = overlaid.apply(tentatively(more));
+            } catch (SqlException e) {
+                if (e.error().equals(Replacements.BEING_REPLACED)) {
+                    throw e;
+                }
+            }
+            return Futures.done();
+        });
+    }
+
     private CompletableFuture<Done> fillAhead(Job job) {
-        return Futures.repeat(() -> prepared.fill(job, replaced.requests(), visible)
+        return Futures.repeat(() -> prepared.awaitOtherFollowers(job, replaced.requests())
+                .thenCompose(_ -> awaitTurn(job))
+                .thenCompose(after -> prepared.fill(job, replaced.requests(), after))
                 .thenCompose(_ -> awaitTurn(job))
                 .thenApply(_ -> prepared.wereOutrun()));
     }
@@ -330,7 +372,7 @@ public final class Definitions {
                 .map(table -> new Operation.Fence(table, null, joint));
     }
 
-    CompletableFuture<Done> commit(Job job, @Nullable TransactionId id) {
+    private List<CatalogChange> guarded() {
         List<CatalogChange> guarded = new ArrayList<>();
         fences.forEach(fence -> guarded.add(
                 new CatalogChange.PassFence(fence.table().id(), fence.table().generation(), fence.joint())));
@@ -338,7 +380,17 @@ public final class Definitions {
         if (changes.stream().filter(CatalogChange.ReplaceView.class::isInstance).count() > 1) {
             guarded.add(new CatalogChange.ReplaceAllOrNone());
         }
-        return ClosingSwitches.outlast(cluster, job, () -> changeCatalog(cluster, job, guarded, id, unreached::addAll))
+        return guarded;
+    }
+
+    CompletableFuture<Done> commit(Job job, @Nullable TransactionId id) {
+        return ClosingSwitches.outlast(cluster, job, () -> {
+                    if (!replaced.isEmpty()) {
+                        // Its followers may have other plans by now.
+                        var _ = catalog();
+                    }
+                    return changeCatalog(cluster, job, guarded(), id, unreached::addAll);
+                })
                 .exceptionallyCompose(failure -> (Futures.hasState(failure, SqlState.STATEMENT_COMPLETION_UNKNOWN)
                                 ? Futures.done()
                                 : undo(job))
@@ -353,7 +405,7 @@ public final class Definitions {
                     return altered.announce(job, changed, filled);
                 })
                 .thenCompose(_ -> awaitViewsGone(job))
-                .thenCompose(_ -> replaced.awaitSwitch(job, CatalogChange.onlyReplace(guarded)));
+                .thenCompose(_ -> replaced.awaitSwitch(job, CatalogChange.onlyReplace(guarded())));
     }
 
     /** Lets go of what was prepared for a commit that has not happened. */

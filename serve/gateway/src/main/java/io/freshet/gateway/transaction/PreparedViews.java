@@ -18,8 +18,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,9 +33,35 @@ final class PreparedViews {
 
     private final Cluster cluster;
     private List<ViewDef> requests = List.of();
+    /** Whether they only follow a plain view or function, so that another transaction may plan the same views again too. */
+    private boolean onlyFollow;
+
+    private boolean wereKeptOut;
 
     PreparedViews(Cluster cluster) {
         this.cluster = cluster;
+    }
+
+    /** Lets a transaction go first that is filling other plans of these followers. Each would otherwise overtake the other. */
+    CompletableFuture<Done> awaitOtherFollowers(Job job, Collection<ViewDef> definitions) {
+        onlyFollow = definitions.stream().allMatch(this::follows);
+        Set<Long> relations = definitions.stream().map(ViewDef::relation).collect(Collectors.toSet());
+        return Futures.repeat(() -> onlyFollow
+                        && Stream.of(Replacements.Stage.PREPARING, Replacements.Stage.PREPARED)
+                                .flatMap(stage -> cluster.catalog().replacements().requestedAt(stage).stream())
+                                .anyMatch(other -> relations.contains(other.relation()) && follows(other))
+                ? Futures.againAfter(job.sleep(POLL_PERIOD))
+                : Futures.stop());
+    }
+
+    private boolean follows(ViewDef request) {
+        return cluster.catalog()
+                .viewOfRelation(request.relation())
+                .filter(present -> present.isWrittenAs(request)
+                        && !request.words()
+                                .editions()
+                                .containsAll(present.words().editions()))
+                .isPresent();
     }
 
     /** Waits until those of the definitions are current that need nothing else of their transaction, which leaves the catalog {@code after}. */
@@ -51,7 +79,13 @@ final class PreparedViews {
             return Futures.done();
         }
         requests = possible;
-        return ClosingSwitches.outlast(cluster, job, () -> Definitions.changeCatalog(cluster, job, changes, null))
+        return ClosingSwitches.outlast(cluster, job, () -> {
+                    // After another's switch, followers have to be planned again.
+                    wereKeptOut = onlyFollow && cluster.catalog().version() != committed.version();
+                    return wereKeptOut
+                            ? CompletableFuture.completedFuture(committed)
+                            : Definitions.changeCatalog(cluster, job, changes, null);
+                })
                 .exceptionally(failure -> {
                     job.checkpoint();
                     throw Futures.hasState(failure, SqlState.STATEMENT_COMPLETION_UNKNOWN)
@@ -67,7 +101,13 @@ final class PreparedViews {
     /** Whether they have been given up, since another transaction committed first in their switch. */
     boolean wereOutrun() {
         return !requests.isEmpty()
-                && Replacements.OUTRUN.equals(failure(cluster.catalog().replacements()));
+                && (wereKeptOut || mayPrepareAgain(failure(cluster.catalog().replacements())));
+    }
+
+    private boolean mayPrepareAgain(@Nullable SqlError error) {
+        return error != null
+                && (error.equals(Replacements.OUTRUN)
+                        || (onlyFollow && Replacements.AFTER_THE_SWITCH.equals(error.detail())));
     }
 
     private @Nullable SqlError failure(Replacements replacements) {
@@ -139,7 +179,9 @@ final class PreparedViews {
             if (error.state() == SqlState.SERIALIZATION_FAILURE && hasRival(replacements)) {
                 return false;
             }
-            throw error.toException();
+            if (!mayPrepareAgain(error)) {
+                throw error.toException();
+            }
         }
         return replacements.requestedAt(Replacements.Stage.PREPARING).stream().noneMatch(view -> view.id() == id);
     }

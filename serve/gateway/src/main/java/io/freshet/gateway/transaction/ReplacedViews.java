@@ -52,6 +52,11 @@ final class ReplacedViews {
         requests.put(request.relation(), request);
     }
 
+    /** Puts another plan in the place of a request, unless a later one has it. */
+    void renew(ViewDef request, ViewDef planned) {
+        requests.replace(request.relation(), request, planned);
+    }
+
     boolean isEmpty() {
         return requests.isEmpty();
     }

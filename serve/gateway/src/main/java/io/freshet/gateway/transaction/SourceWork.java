@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -132,6 +133,11 @@ public final class SourceWork {
     /** Whether a source has refused one of the transaction's plans. */
     boolean isOvertaken() {
         return refusals.isOvertaken();
+    }
+
+    OptionalLong heldAt(String source) {
+        io.freshet.source.Transaction part = open.get(source);
+        return part == null ? OptionalLong.empty() : part.heldAt();
     }
 
     /** Gives up what was read of a source. */

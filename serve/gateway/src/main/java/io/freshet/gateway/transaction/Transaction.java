@@ -33,6 +33,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -264,6 +265,16 @@ public final class Transaction implements ReadScope {
         return sources;
     }
 
+    /** A plain view or function waits for a switch of its users, as for a lock. */
+    public CompletableFuture<Done> awaitTurnOf(Job job, List<CatalogChange> changes) {
+        if (readOnly
+                || changes.stream().noneMatch(CatalogChange.DefineInlined.class::isInstance)
+                || changes.stream().noneMatch(CatalogChange.ReplaceView.class::isInstance)) {
+            return Futures.done();
+        }
+        return (definitions == null ? new Definitions(cluster) : definitions).awaitTurnOf(job, changes);
+    }
+
     /** Adds a statement's changes, and returns notices about them. */
     public List<String> define(List<CatalogChange> changes) {
         if (changes.isEmpty()) {
@@ -331,7 +342,10 @@ public final class Transaction implements ReadScope {
             return Futures.done();
         }
         watchesContested = true;
-        return contested.watch(cluster.catalog(), (source, reads) -> sources.execute(job, source, reads));
+        return contested.watch(
+                cluster.catalog(),
+                table -> user().mayRead(cluster.catalog(), table.id()),
+                (source, reads) -> sources.execute(job, source, reads));
     }
 
     @Override
@@ -394,9 +408,10 @@ public final class Transaction implements ReadScope {
     }
 
     @Override
-    public CompletableFuture<List<List<RowBatch>>> readOutdated(Job job, String source, List<Operation> reads) {
-        sources.outdate(source);
-        return new Scans(job, source, reads).alone(sources);
+    public OptionalLong outdate(String source) {
+        OptionalLong position = sources.heldAt(source);
+        position.ifPresent(_ -> sources.outdate(source));
+        return position;
     }
 
     private boolean isRepeatable() {

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A tool records each migration in the migration's own transaction, under a serial key. */
 class MigrationRecordsSimulationTest {
@@ -350,8 +351,9 @@ class MigrationRecordsSimulationTest {
         assertThat(two.run(status).state()).isEqualTo("57P03");
     }
 
-    @Test
-    void aSourceThatIsDownHidesOnlyTheFatesOfThoseThatMayHaveUsedIt() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSourceThatIsDownHidesOnlyTheFatesOfThoseThatMayHaveUsedIt(boolean losesPrimary) {
         start(1);
         succeed(one, "CREATE TABLE b.other (id int PRIMARY KEY)");
         String turned = succeed(one, """
@@ -360,6 +362,11 @@ class MigrationRecordsSimulationTest {
         String open = succeed(one, "BEGIN; SELECT pg_current_xact_id(); UPDATE a.total SET n = 1");
         succeed(one, "TABLE a.total");
         List.of("gateway-1", "b-1", "b-2", "b-3").forEach(name -> sim.node(name).kill());
+        if (losesPrimary) {
+            sim.runFor(ofSeconds(1));
+            VOTERS.forEach(voter -> sim.node(voter).restart());
+            sim.runFor(ofSeconds(3));
+        }
 
         assertThat(succeed(two, "SELECT pg_xact_status('" + open + "')")).isEqualTo("aborted");
         assertThat(two.run("SELECT pg_xact_status('" + turned + "')").state()).isEqualTo("57P03");

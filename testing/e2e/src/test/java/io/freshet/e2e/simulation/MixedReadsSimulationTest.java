@@ -136,14 +136,19 @@ class MixedReadsSimulationTest {
     }
 
     @Test
-    void aBlockWhoseAnswersHaveChangedReadsOnlyRowsThatHaveNot() {
-        change("INSERT INTO a.kept VALUES (3, 0)");
-        succeed(ALONE + "1; SAVEPOINT s");
+    void aBlockWhoseAnswersHaveChangedReadsOnWhereTheyLastHeld() {
+        succeed(ALONE + 1);
+        change("INSERT INTO a.kept VALUES (3, 0), (4, 0)");
+        succeed(ALONE + "4; SAVEPOINT s");
         change("UPDATE a.kept SET v = 1 WHERE id <> 2");
 
         assertThat(succeed(ALONE + 2)).isEqualTo("0");
         assertThat(succeed("SELECT count(*) FROM a.notes")).isEqualTo("0");
-        for (String later : List.of(ALONE + 1, ALONE + 3, "TABLE b.one", JOINED + 3, "TABLE ones", BUMP + 2)) {
+        assertThat(succeed(ALONE + 1)).isEqualTo("0");
+        assertThat(succeed(ALONE + 3)).isEqualTo("0");
+        assertThat(succeed("SELECT count(*) FROM a.kept x JOIN a.kept y USING (v)"))
+                .isEqualTo("16");
+        for (String later : List.of("TABLE b.one", JOINED + 3, "TABLE ones", BUMP + 2)) {
             conflict(later);
             succeed("ROLLBACK TO s");
         }
@@ -154,10 +159,33 @@ class MixedReadsSimulationTest {
     void suchABlockSeesNeitherErrorsOfLaterRowsNorLaterTables() {
         succeed(ALONE + "1; SAVEPOINT s");
         change("UPDATE a.kept SET v = 1");
-        conflict("SELECT FROM a.kept WHERE 1 / (1 - v) > 0");
-        succeed("ROLLBACK TO s");
+        assertThat(succeed("SELECT count(*) FROM a.kept WHERE 1 / (1 - v) > 0")).isEqualTo("2");
         change("DROP TABLE a.notes; CREATE TABLE a.notes (n int PRIMARY KEY)");
         conflict("TABLE a.notes");
+    }
+
+    @Test
+    void norDoesItGoBackBehindAnErrorThatItWasGiven() {
+        succeed(ALONE + "1; SAVEPOINT s");
+        change(BUMP + 2);
+        assertThat(block.run("SELECT FROM a.kept WHERE 1 / (1 - v) > 0").state())
+                .isEqualTo("22012");
+        change(BUMP + 1);
+        conflict("ROLLBACK TO s; " + ALONE + 2);
+    }
+
+    @Test
+    void aQueryStringReadsAViewAndThenManyBusyTables() {
+        succeed("ROLLBACK");
+        StringBuilder reads = new StringBuilder();
+        for (int n = 0; n < 24; n++) {
+            succeed("CREATE TABLE a.t%d (id int PRIMARY KEY, v int); INSERT INTO a.t%d VALUES (1, 0)".formatted(n, n));
+            repeatSlowly(SqlClient.patient(scenario.sim, gateways, "gateway-2"), "UPDATE a.t" + n + " SET v = v + 1");
+            reads.append("TABLE a.t").append(n).append("; ");
+        }
+
+        succeed("BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE ones; " + NAP + reads
+                + "INSERT INTO a.notes VALUES (1); COMMIT");
     }
 
     @Test
@@ -180,6 +208,13 @@ class MixedReadsSimulationTest {
 
         succeed("BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE ones; " + NAP + reads
                 + "INSERT INTO a.notes VALUES (1); COMMIT");
+    }
+
+    /** A history that has outgrown memory can't be rolled back in part. */
+    @Test
+    void anUpsertOfManyRowsRemembersItsStatementsOnce() {
+        succeed("SAVEPOINT s; INSERT INTO a.kept SELECT generate_series(k, 30000) FROM ones ON CONFLICT DO NOTHING");
+        succeed("ROLLBACK TO s");
     }
 
     @Test

@@ -110,6 +110,29 @@ class ReplacementsSimulationTest {
         }
     }
 
+    /** The second block's statements meet the first one's commit at each of its stages. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoThoseOfTwoThatOneViewReadsItself(boolean beginsLate) {
+        String define = "CREATE OR REPLACE VIEW %s AS SELECT amount * %d AS n FROM a.item";
+        succeed(one, define.formatted("north", 1) + "; " + define.formatted("south", 1));
+        succeed(one, "CREATE MATERIALIZED VIEW report AS SELECT x.n + y.n FROM north x, south y");
+
+        for (int factor = 2; factor < 10; factor++) {
+            String second = "BEGIN; " + define.formatted("south", factor);
+            succeed(one, "BEGIN; " + define.formatted("north", factor));
+            succeed(two, beginsLate ? "SELECT 1" : second);
+            List<SqlClient.Answer> first = new ArrayList<>();
+            one.query("COMMIT", first::add);
+            sim.runFor(Duration.ofMillis(70L * (factor - 2)));
+            succeed(two, beginsLate ? second : "SAVEPOINT s; CREATE VIEW spare AS SELECT 1");
+            succeed(two, beginsLate ? "COMMIT" : "ROLLBACK TO s; COMMIT");
+
+            assertThat(await(first).state()).isNull();
+            assertThat(succeed(one, "TABLE report")).isEqualTo("" + 200 * factor);
+        }
+    }
+
     @Test
     void aViewOfAColumnThatNeverCameIsNotMade() {
         succeed(one, ADD_TAXES);
