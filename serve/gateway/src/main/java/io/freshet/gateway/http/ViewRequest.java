@@ -156,7 +156,8 @@ record ViewRequest(
             }
         });
         // A browser that reconnects sends the header with the address that it first used, so the header wins.
-        String after = exchange.request().headers().get("last-event-id", settings.getOrDefault(AFTER, ""));
+        String lastEvent = exchange.request().headers().get("last-event-id", "");
+        String after = lastEvent.isBlank() ? settings.getOrDefault(AFTER, "") : lastEvent;
         settings.remove(AFTER);
         return Exchange.wellFormed(() -> new ViewRequest(
                 catalog.version(),

@@ -184,6 +184,10 @@ class HttpTest {
             assertThat(lines.filter(line -> line.contains("changes")).findFirst())
                     .contains("data: {\"frontier\":\"\",\"changes\":[]}");
         }
+        try (Stream<String> lines = events(request(path + id).header("Last-Event-ID", ""))) {
+            assertThat(lines.filter(line -> line.contains("changes")).findFirst())
+                    .contains("data: {\"frontier\":\"\",\"changes\":[]}");
+        }
     }
 
     private static Stream<String> events(HttpRequest.Builder request) throws IOException, InterruptedException {
