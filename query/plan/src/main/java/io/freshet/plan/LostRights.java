@@ -19,7 +19,9 @@ import java.util.stream.Stream;
  */
 public record LostRights(Catalog before, Catalog after) {
     public boolean areAny() {
-        return roles().anyMatch(this::loses) || (!ordinaryRoles().isEmpty() && changesWhatIsUsedBy(ordinaryRoles()));
+        return roles().anyMatch(this::loses)
+                || ownerLoses()
+                || (!ordinaryRoles().isEmpty() && changesWhatIsUsedBy(ordinaryRoles()));
     }
 
     /** The names, without their schemas, of what is dropped, renamed, replaced or given away. */
@@ -66,6 +68,12 @@ public record LostRights(Catalog before, Catalog after) {
                                         .getOrDefault(grant.getKey(), List.of())
                                         .containsAll(grant.getValue())
                                 && before.has(grant.getKey()));
+    }
+
+    private boolean ownerLoses() {
+        return after.properties(Property.Renounced.class)
+                .anyMatch(lost -> before.rights().ownerOf(lost.object()) != Roles.FIRST_USER.id()
+                        && !before.properties.containsKey(lost.key()));
     }
 
     /** A role that may use a plain view sees whatever that is made of. Any role may call a function. */

@@ -11,7 +11,6 @@ import io.freshet.plan.access.Need;
 import io.freshet.plan.access.Privilege;
 import io.freshet.plan.access.RoleChange;
 import io.freshet.plan.access.RoleDef;
-import io.freshet.plan.access.Roles;
 import io.freshet.plan.access.ScramVerifier;
 import io.freshet.sql.ast.Access;
 import io.freshet.sql.ast.Name;
@@ -122,14 +121,21 @@ final class AccessBinder {
                 .forEach(object -> setOwnPrivileges(role, object, privileges, granted));
     }
 
-    /** An owner needs no grant, so the catalog keeps what it has lost. The first user can lose nothing. */
+    /** An owner needs no grant, so the catalog keeps what it has lost. The first user's loss counts only for the next owner. */
     private void setOwnPrivileges(long owner, long object, List<Privilege> privileges, boolean granted) {
-        if (context.clusterVersion >= 6 && owner != Roles.FIRST_USER.id()) {
+        if (context.clusterVersion >= 6
+                && !staysWithTheFirstUser(catalog.object(object).orElse(CatalogObject.DATABASE))) {
             privileges.forEach(privilege ->
                     properties.add(ObjectBinder.setOrUnset(new Property.Renounced(object, privilege), !granted)));
         } else if (!granted && !catalog.roles().isSuperuser(owner)) {
             throw SqlException.unsupported("REVOKE from an owner, before the cluster's version is raised,");
         }
+    }
+
+    private boolean staysWithTheFirstUser(CatalogObject object) {
+        return object.equals(CatalogObject.DATABASE)
+                || object.kind() == ObjectKind.SOURCE
+                || (object.schema() != null && catalog.followed(object.schema()).isPresent());
     }
 
     private String membership(Access.Membership statement) {

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds CREATE SCHEMA, and the statements that have one form for objects of many kinds. */
@@ -182,6 +183,9 @@ final class ObjectBinder {
         catalog.properties(Property.DefaultGrant.class)
                 .filter(rule -> roles.contains(rule.object()) || roles.contains(rule.grantee()))
                 .forEach(rule -> changes.add(new CatalogChange.UnsetProperty(rule.key())));
+        catalog.properties(Property.Renounced.class)
+                .filter(lost -> roles.contains(lost.object()))
+                .forEach(lost -> changes.add(new CatalogChange.UnsetProperty(lost.key())));
         return definitions.define("DROP OWNED", changes, cascade.notices);
     }
 
@@ -266,15 +270,23 @@ final class ObjectBinder {
                 || (object.schema() != null && catalog.followed(object.schema()).isPresent())) {
             throw SqlException.unsupported("an owner for a PostgreSQL source or its tables");
         }
-        return object.kind() == ObjectKind.INDEX || catalog.rights().ownerOf(object.id()) == heir
-                ? List.of()
-                : List.of(
-                        new CatalogChange.ChangeRole(new RoleChange.SetPrivileges(
-                                catalog.rights().ownerOf(object.id()),
-                                List.of(object.id()),
-                                List.of(Privilege.values()),
-                                false)),
-                        new CatalogChange.SetProperty(new Property.Owner(object.id(), heir)));
+        long id = object.id();
+        long owner = catalog.rights().ownerOf(id);
+        if (object.kind() == ObjectKind.INDEX || owner == heir) {
+            return List.of();
+        }
+
+        // The heir gets the owner's privileges beside its own.
+        List<Privilege> own = catalog.roles().find(heir).orElseThrow().grants().getOrDefault(id, List.of());
+        return Stream.<CatalogChange>concat(
+                        Stream.of(
+                                new CatalogChange.ChangeRole(new RoleChange.SetPrivileges(
+                                        owner, List.of(id), List.of(Privilege.values()), false)),
+                                new CatalogChange.SetProperty(new Property.Owner(id, heir))),
+                        catalog.rights().renounced(id).stream()
+                                .filter(own::contains)
+                                .map(privilege -> setOrUnset(new Property.Renounced(id, privilege), false)))
+                .toList();
     }
 
     private List<CatalogChange> configure(long object, @Nullable String name, @Nullable String value) {

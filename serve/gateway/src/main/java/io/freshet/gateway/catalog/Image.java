@@ -118,7 +118,8 @@ public final class Image {
             }
         }
         user.tables(catalog).forEach(this::add);
-        user.views(catalog)
+        catalog.views().stream()
+                .filter(view -> user.mayUse(catalog, view.relation()))
                 .forEach(view -> add(
                         view.relation(),
                         Relation.MATERIALIZED_VIEW,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No role reads or does more than it was granted, by the less direct routes. */
@@ -46,6 +47,38 @@ class RightsSimulationTest {
         succeed(admin, "DELETE FROM a.log");
         succeed(ana, "GRANT DELETE ON a.log TO ana");
         succeed(ana, "DELETE FROM a.log");
+    }
+
+    @Test
+    void anOwnersLossIsNoSuccessWhileAGatewayHasMissedIt() {
+        succeed(admin, "ALTER TABLE a.pay OWNER TO ana");
+        scenario.sim.network().isolate("gateway-2");
+
+        assertThat(admin.run("REVOKE DELETE ON a.pay FROM ana").state()).isEqualTo("40003");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        f | REVOKE DELETE ON a.pay FROM freshet
+        t | ALTER TABLE a.pay OWNER TO team; GRANT DELETE ON a.pay TO ana; REVOKE ALL ON a.pay FROM team; ALTER TABLE a.pay OWNER TO ana
+        """)
+    void aNewOwnerGetsWhatTheLastOneHad(String expected, String steps) {
+        succeed(admin, steps + "; CREATE ROLE heir; ALTER TABLE a.pay OWNER TO heir");
+
+        assertThat(succeed(admin, "SELECT has_table_privilege('heir', 'a.pay', 'DELETE')"))
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void anOwnerStillFindsAViewThatItMayNotReadAndDropOwnedEndsItsDefaults() {
+        succeed(
+                ana,
+                "ALTER DEFAULT PRIVILEGES REVOKE SELECT ON TABLES FROM ana; CREATE MATERIALIZED VIEW m AS SELECT 1");
+        assertThat(succeed(ana, "SELECT count(*) FROM pg_class WHERE relname = 'm'"))
+                .isEqualTo("1");
+
+        succeed(admin, "DROP OWNED BY ana");
+        assertThat(succeed(admin, "SELECT count(*) FROM pg_default_acl")).isEqualTo("0");
     }
 
     @ParameterizedTest
