@@ -6,7 +6,7 @@
 
 **Test.** `ScaleTest.anAggregatedValueMayBeAsLongAsAnyOther`.
 
-**Cost.** The limit has no version. While two builds run side by side, such a view can fail on one and have its row on the other.
+**A wrong guess.** The new limit had no cluster version. We argued, by reading, that it acts within one run, whose workers are all of one build, and that the earlier build would only give its error.
+[A tester showed otherwise](failing-view-escapes-the-check-at-a-takeover.md). It now holds from version 6.
 
-**Why it has no cluster version.** By reading: the limit is applied within one run, whose workers are all of one build, and no plan or message holds it.
-During an upgrade a view with such a value fails with `54000` on the earlier build, as it did before, and has its right rows on the later one.
+**Cost.** The raise computes every view with `string_agg`, `array_agg` or their like again.

@@ -52,6 +52,16 @@ class RenewalTest {
     }
 
     @Test
+    void theRaiseToVersion6ReplacesAViewWithAList() {
+        ViewDef old = view("SELECT string_agg(c, '') FROM s.t").atVersion(5);
+        catalog = catalog.apply(List.of(new CatalogChange.CreateView(old)));
+
+        catalog = catalog.apply(Replanner.raise(catalog, old, 6, _ -> {}, ids::incrementAndGet));
+
+        assertThat(catalog.replacements().drafts()).hasSize(1);
+    }
+
+    @Test
     void aRaiseKeepsTheViewsThatMeanTheSameAndShowsTheOthersUntilTheyAreReplaced() {
         int raised = ClusterVersion.spoken() + 1;
         ViewDef same = view(FIRST_TWO);

@@ -39,6 +39,7 @@ final class FakeWorker implements Node {
     private int rebuilds;
     private boolean corruptNextStep;
     private boolean inventNextStep;
+    private boolean failNextStep;
     private boolean computing = true;
     private final Deque<Runnable> passes = new ArrayDeque<>();
     private Duration passTime = Duration.ZERO;
@@ -82,6 +83,10 @@ final class FakeWorker implements Node {
     /** Makes the next step add a row that no other run computes, as a worker of another build might. */
     void inventARow() {
         inventNextStep = true;
+    }
+
+    void inventAnError() {
+        failNextStep = true;
     }
 
     void setComputing(boolean isComputing) {
@@ -192,6 +197,10 @@ final class FakeWorker implements Node {
         if (corruptNextStep) {
             corruptNextStep = false;
             delta.put(new Row(0, -1, 0), -1L);
+        }
+        if (failNextStep && range == 0) {
+            failNextStep = false;
+            errors++;
         }
         if (inventNextStep) {
             inventNextStep = false;

@@ -111,6 +111,20 @@ class TakeoverTest {
     }
 
     @Test
+    void anErrorThatOnlyTheHolderComputedDoesNotOutlastIt() {
+        FakeWorker standby = cluster.startWorker(2, views, 0);
+        cluster.runSeconds(1);
+        dispatcher.disconnect();
+        holder.inventAnError();
+        cluster.runSeconds(1);
+        cluster.sim.node("worker-1").kill();
+        cluster.runSeconds(3);
+
+        assertThat(standby.rebuilds()).isEqualTo(1);
+        cluster.sim.runUntil(new Dispatcher(cluster, busy, Where.ALL, Duration.ZERO).connect(1)::isCurrent);
+    }
+
+    @Test
     void repeatedFailuresDoNotMakeTheStandbySlower() {
         cluster.startWorker(2, views, 0);
         for (int round = 0; round < 5; round++) {

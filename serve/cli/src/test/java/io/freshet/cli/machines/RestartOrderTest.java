@@ -71,6 +71,14 @@ class RestartOrderTest {
     }
 
     @Test
+    void captureNodesThatEachLeadASourceGoOneByOne() {
+        leaders.addAll(List.of("capture-1", "capture-2"));
+
+        assertThat(batches(Set.of())).noneMatch(batch -> batch.containsAll(leaders));
+        assertThat(order.isDone()).isTrue();
+    }
+
+    @Test
     void leavesANodeAloneWhileItsStandInIsNotReady() {
         assertThat(batches(Set.of("s-3", "s-r2"), run(1, true, "worker-1"), run(2, false, "worker-2")).stream()
                         .flatMap(List::stream))

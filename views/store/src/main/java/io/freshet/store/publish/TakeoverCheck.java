@@ -26,11 +26,11 @@ final class TakeoverCheck {
         this.computed = computed;
     }
 
-    /** Which rows a failing view has, and which errors, may depend on the plan. Nobody is shown them. */
+    /** A failing view counts too. Nobody is shown its rows, but they and its errors must be taken back when it recovers. */
     void expect(Result.Granted grant, LongPredicate isComputed) {
         unchecked.clear();
         for (int i = 0; i < grant.views().length; i++) {
-            if (isComputed.test(grant.views()[i]) && grant.digests().get(i).errors() == 0) {
+            if (isComputed.test(grant.views()[i])) {
                 unchecked.put(
                         grant.views()[i],
                         new Held(grant.versions()[i], grant.digests().get(i)));
