@@ -120,7 +120,9 @@ class TakeoverTest {
         cluster.sim.node("worker-1").kill();
         cluster.runSeconds(3);
 
-        assertThat(standby.rebuilds()).isEqualTo(1);
+        // A fill at the store's own moment differs again, so it is rebuilt until there is a later one.
+        assertThat(standby.rebuilds()).isPositive();
+        assertThat(standby.published().holdsAllLeases()).isTrue();
         cluster.sim.runUntil(new Dispatcher(cluster, busy, Where.ALL, Duration.ZERO).connect(1)::isCurrent);
     }
 

@@ -2,13 +2,13 @@ package io.freshet.sql.bind;
 
 import io.freshet.expr.Expr;
 import io.freshet.expr.resolve.ZonePins;
+import io.freshet.plan.AggregateCall;
 import io.freshet.plan.Plan;
 import io.freshet.plan.ViewDef;
+import io.freshet.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import io.freshet.plan.AggregateCall;
-import io.freshet.plan.WindowCall;
 
 /** Tells whether a view that has been planned again at a later cluster version is sure to have the same rows. */
 final class Meanings {

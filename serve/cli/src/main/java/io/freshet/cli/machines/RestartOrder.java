@@ -68,7 +68,11 @@ final class RestartOrder {
             // A leader goes last of its group, which then has only one election, and never along with another.
             // Capture nodes can each lead a source, so it waits only for followers.
             boolean isLeader = node.role().isVoter() && leads.test(node.name());
-            if (isLeader && (elects || standIns(node, config).stream().filter(left()::contains).anyMatch(leads.negate()))) {
+            if (isLeader
+                    && (elects
+                            || standIns(node, config).stream()
+                                    .filter(left()::contains)
+                                    .anyMatch(leads.negate()))) {
                 continue;
             }
             boolean spared = node.role() == Role.WORKER

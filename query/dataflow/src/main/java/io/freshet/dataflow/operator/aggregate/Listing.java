@@ -84,7 +84,9 @@ final class Listing implements Accumulator {
         if (items == 0) {
             out.addNull();
         } else if (list.length() > maxBytes) {
-            out.addError(new SqlError(SqlState.PROGRAM_LIMIT_EXCEEDED, "an aggregated string or array is over " + (maxBytes >> 20) + " MB"));
+            out.addError(new SqlError(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "an aggregated string or array is over " + (maxBytes >> 20) + " MB"));
         } else {
             out.addBytes(list.data(), 0, list.length());
         }
