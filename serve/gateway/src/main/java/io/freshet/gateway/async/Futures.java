@@ -143,9 +143,11 @@ public final class Futures {
         return all;
     }
 
-    /** Whether a value has caused it. */
+    /** Whether a row's value may have caused it. Functions give errors of many classes, so only those that are known not to are left out. */
     public static boolean isDataError(Throwable failure) {
         return cause(failure) instanceof SqlException error
-                && error.state().code().startsWith("22");
+                && error.state() != SqlState.UNDEFINED_TABLE
+                && error.state() != SqlState.UNDEFINED_COLUMN
+                && !error.state().code().matches("(08|40|53|57|58|72|XX)...");
     }
 }

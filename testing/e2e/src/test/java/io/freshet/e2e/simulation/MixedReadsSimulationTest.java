@@ -198,6 +198,14 @@ class MixedReadsSimulationTest {
     }
 
     @Test
+    void soMustOneOfAnyOtherClass() {
+        succeed(ALONE + 1);
+        change(BUMP + 1);
+        change("INSERT INTO b.one VALUES (2000000000)");
+        conflict("SELECT FROM b.one WHERE repeat('x', k) <> ''");
+    }
+
+    @Test
     void aQueryStringReadsAViewAndThenManyBusyRows() {
         succeed("ROLLBACK; INSERT INTO a.kept SELECT generate_series(3, 24), 0");
         for (int id = 1; id <= 24; id++) {
