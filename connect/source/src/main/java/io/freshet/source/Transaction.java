@@ -34,6 +34,9 @@ public interface Transaction {
      */
     void askedBy(@Nullable Requester client);
 
+    /** Has the commit take its place among others' writes, even if it has no write to send. Call it just before {@link #commit}. */
+    void countAsWrite();
+
     /** Has the commit logged under this id, even if it changes nothing. Call it just before {@link #commit}. */
     void identify(TransactionId id);
 

@@ -99,6 +99,11 @@ final class RemoteTransaction implements Transaction {
     }
 
     @Override
+    public void countAsWrite() {
+        hasWrites = true;
+    }
+
+    @Override
     public void askedBy(@Nullable Requester client) {
         requester = client;
     }

@@ -300,6 +300,9 @@ public final class SourceWork {
         if (id != null) {
             transaction(target).identify(id);
         }
+        if (tied) {
+            transaction(target).countAsWrite();
+        }
         Pace pace = cluster.pace(target);
         long expected = slowedRows(pace) + (pace.isLimited() ? slowedWritesInQueue(pace) : 0);
         long wait = expected == 0 ? 0 : pace.book(cluster.env().nanoTime(), expected);

@@ -92,6 +92,15 @@ class MuteProxySimulationTest {
     }
 
     @Test
+    void norDoesOneLandAfterAWriteWhoseQueryFoundNothing() {
+        succeed(proxy, OLD);
+        holdUp(true, "INSERT INTO a.kept VALUES (2, 'late')");
+        succeed(one, "DELETE FROM a.kept WHERE id IN (SELECT id FROM a.kept WHERE v = 'late')");
+
+        assertThat(release().state()).isEqualTo("57P03");
+    }
+
+    @Test
     void norDoesOneWhoseSuccessorWasHeldUpToo() {
         succeed(proxy, OLD);
         sim.node("gateway-1").pause();
