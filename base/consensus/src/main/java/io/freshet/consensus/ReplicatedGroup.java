@@ -96,7 +96,7 @@ public interface ReplicatedGroup<R> {
     /** The term of the current leadership, or of the last one that this member had. */
     long term();
 
-    /** How far this leader has applied the log. */
+    /** How far this leader has applied the log. An entry counts from its first command on. */
     Bookmark bookmark();
 
     /** Whether this member's log leads through the bookmark. If a leader's doesn't, it is deposed or the group has forgotten commits. */

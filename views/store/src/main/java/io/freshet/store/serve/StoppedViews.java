@@ -55,7 +55,7 @@ final class StoppedViews {
                 shard.parking().parked().stream().filter(request::isFor).toList();
         if (!parked.isEmpty()) {
             proposer.accept(
-                    new Command.Wake(parked), _ -> wokenAt = group.bookmark().index() + 1);
+                    new Command.Wake(parked), _ -> wokenAt = group.bookmark().index());
             return false;
         }
         return witnessedAt >= wokenAt || shard.parking().waking().stream().noneMatch(request::isFor);
