@@ -104,6 +104,15 @@ DROP MATERIALIZED VIEW all_ids
 DROP FUNCTION toll
 PREPARE within AS SELECT id FROM i_t WHERE $1 BETWEEN a AND $2
 EXECUTE within (5, 6)
+-- Literals that name a schema, an index or several objects
+CREATE SCHEMA i_first; CREATE VIEW named AS SELECT 1 AS x; CREATE MATERIALIZED VIEW indexed AS SELECT id FROM i_t; CREATE INDEX by_id ON indexed (id)
+CREATE VIEW naming AS SELECT 'i_first'::regnamespace::text AS n, '{named,NULL,by_id}'::regclass[]::text AS c, 'int4'::regtype::text AS t, 'public'::regnamespace::text AS p
+ALTER SCHEMA i_first RENAME TO i_second; ALTER VIEW named RENAME TO renamed; ALTER INDEX by_id RENAME TO by_key
+TABLE naming
+DROP SCHEMA i_second
+DROP SCHEMA i_second CASCADE
+TABLE naming
+CREATE VIEW of_role AS SELECT '10'::regrole
 -- A key whose value is known before any row is
 SELECT pg_typeof(a)::text, pg_typeof(a) IS NULL, count(*) FROM i_t GROUP BY ROLLUP (pg_typeof(a))
 SELECT count(*) FROM i_t GROUP BY ROLLUP (pg_typeof(a)) HAVING pg_typeof(a) IS NULL

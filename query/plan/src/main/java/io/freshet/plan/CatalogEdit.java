@@ -400,6 +400,7 @@ final class CatalogEdit {
             throw dependedOn(schema.toString(), members.getFirst().toString());
         }
         next.removeSchema(schema.id());
+        changed.add(schema.id());
     }
 
     private void define(InlinedDef definition) {

@@ -47,7 +47,7 @@ public final class CreationOrder {
                 .toList();
         List<Reference> meanings = view.meanings();
         Stream<Long> unread = view.words().mentions().stream()
-                .filter(mention -> mention.use() != Wording.Use.CALL)
+                .filter(mention -> mention.use().isOfRelation())
                 .flatMap(mention -> meanings.stream()
                         .filter(input -> input.isCalled(mention.meant()))
                         .findFirst()

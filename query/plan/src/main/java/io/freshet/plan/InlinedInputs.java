@@ -68,9 +68,12 @@ final class InlinedInputs {
 
     private void checkUses(long user, Wording wording) {
         for (Wording.Mention mention : wording.mentions()) {
-            if (mention.inlined() != null && catalog.inlined(mention.inlined()).isEmpty()) {
-                throw refusal.apply(
-                        (mention.use() == Wording.Use.CALL ? "function " : "view ") + mention.meant(), describe(user));
+            Long id = mention.use() == Wording.Use.UNHELD ? null : mention.inlined();
+            if (id != null && catalog.inlined(id).isEmpty() && !catalog.isMade(id)) {
+                String gone = mention.use() == Wording.Use.SCHEMA
+                        ? "schema " + mention.meant().name()
+                        : (mention.use() == Wording.Use.CALL ? "function " : "view ") + mention.meant();
+                throw refusal.apply(gone, describe(user));
             }
         }
     }

@@ -5,6 +5,7 @@ import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,7 @@ public record Wording(
      * A name between two offsets of the text.
      *
      * @param meant the full name that its object had then
-     * @param inlined the id of a plain view or function, or else null
+     * @param inlined the id of its object, or null for a table or a materialized view
      */
     public record Mention(
             int start,
@@ -47,7 +48,19 @@ public record Wording(
         @Tag(2)
         RELATION_WITH_ALIAS,
         @Tag(3)
-        CALL
+        CALL,
+        /** In a literal of {@code regnamespace}. */
+        @Tag(4)
+        @Since(6)
+        SCHEMA,
+        /** An index or a role in a literal, which doesn't keep it from being dropped. */
+        @Tag(5)
+        @Since(6)
+        UNHELD;
+
+        public boolean isOfRelation() {
+            return this == RELATION || this == RELATION_WITH_ALIAS;
+        }
     }
 
     /** For a text that has just been bound: whether the same text meant another time when it was written before. */
@@ -62,11 +75,22 @@ public record Wording(
 
     /** The plain views and functions that the text itself names. */
     public Stream<Long> inlined() {
-        return mentions.stream().flatMap(mention -> Stream.ofNullable(mention.inlined));
+        return idsOf(use -> use.isOfRelation() || use == Use.CALL);
+    }
+
+    /** Those, and the schemas in its literals. */
+    public Stream<Long> held() {
+        return idsOf(use -> use != Use.UNHELD);
+    }
+
+    private Stream<Long> idsOf(Predicate<Use> wanted) {
+        return mentions.stream()
+                .filter(mention -> wanted.test(mention.use))
+                .flatMap(mention -> Stream.ofNullable(mention.inlined));
     }
 
     /** Whether the text itself names this relation. */
     public boolean names(Reference reference) {
-        return mentions.stream().anyMatch(mention -> mention.use != Use.CALL && reference.isCalled(mention.meant));
+        return mentions.stream().anyMatch(mention -> mention.use.isOfRelation() && reference.isCalled(mention.meant));
     }
 }

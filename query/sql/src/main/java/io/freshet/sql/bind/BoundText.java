@@ -68,9 +68,13 @@ final class BoundText {
         mentions.put(name.start(), new Wording.Mention(name.start(), name.end(), use, meant, inlined));
     }
 
+    Optional<Wording.Mention> mentionOf(Name name) {
+        return Optional.ofNullable(mentions.get(name.start()));
+    }
+
     /** What the relation that a name has just been bound to is called today. A WITH query is none. */
     Optional<QualifiedName> presentNameOf(Name name, Context context) {
-        return Optional.ofNullable(mentions.get(name.start()))
+        return mentionOf(name)
                 .map(mention -> Optional.ofNullable(context.references)
                         .flatMap(references -> references.idOf(mention.meant()))
                         .or(() -> Optional.ofNullable(mention.inlined()))

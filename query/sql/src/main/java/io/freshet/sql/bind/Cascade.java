@@ -81,7 +81,7 @@ final class Cascade {
                     view -> view.plan().readsAny(ids) || view.words().inlined().anyMatch(ids::contains),
                     input -> ids.contains(input.relation()));
             catalog.inlined().forEach(each -> {
-                if (each.query().wording().inlined().anyMatch(ids::contains)) {
+                if (each.query().wording().held().anyMatch(ids::contains)) {
                     reach(each.id());
                 }
             });

@@ -87,7 +87,11 @@ final class ExpressionBinder {
             case Expression.ArrayOf(Query query) ->
                 subquery(expression, SqlType.UNKNOWN, () -> subqueries().array(query));
             case Expression.Case choice -> caseWhen(choice);
-            case Expression.Cast(Expression operand, TypeName type) -> cast(operand, type(type));
+            case Expression.Cast cast -> {
+                Expr value = cast(cast.operand(), type(cast.type()));
+                context.transcript.cast(cast);
+                yield value;
+            }
             case Expression.Collate(Expression operand, String collation) -> context.collate(bind(operand), collation);
             case Expression.Array(List<Expression> elements) -> resolver.array(bindAll(elements));
             case Expression.Subscript(Expression array, List<Expression> indexes) ->

@@ -41,6 +41,7 @@ final class Respelling implements Transcript {
 
     private final Map<Spans.Span, String> results = new LinkedHashMap<>();
     private final IdentityHashMap<Expr, Expression.Text> strings = new IdentityHashMap<>();
+    private final IdentityHashMap<Expression, String> roles = new IdentityHashMap<>();
     private final IdentityHashMap<Name, List<Expression>> calls = new IdentityHashMap<>();
 
     /** The changes that may give a result another name. */
@@ -61,6 +62,7 @@ final class Respelling implements Transcript {
     String text() {
         pending.values().forEach(Runnable::run);
         items.write();
+        spans.correct(edits);
         results.forEach((item, name) -> {
             if (renamings.stream().anyMatch(item::holds)) {
                 edits.insert(item.end(), " AS " + Identifiers.quote(name));
@@ -147,6 +149,25 @@ final class Respelling implements Transcript {
         Expression.Text written = strings.get(literal);
         if (written != null) {
             later(written, span -> edits.replace(span, Identifiers.literal(name)));
+        }
+    }
+
+    @Override
+    public void roleByName(Expr literal) {
+        Expression.Text written = strings.get(literal);
+        if (written != null) {
+            String lookup = "CAST(" + Identifiers.literal(written.value()) + "::text AS regrole)";
+            roles.put(written, lookup);
+            later(written, span -> edits.replace(span, lookup));
+        }
+    }
+
+    /** After its type, as in {@code regrole 'ann'}, only a literal can stand. */
+    @Override
+    public void cast(Expression.Cast cast) {
+        String lookup = roles.get(cast.operand());
+        if (lookup != null) {
+            later(cast, span -> edits.replace(span, lookup));
         }
     }
 

@@ -111,7 +111,7 @@ final class SystemCalls {
         }
         SqlType source = value.type().scalar().kind().category() == 'N' ? SqlType.OID : SqlType.TEXT;
         Expr operand = resolver.cast(
-                type.isArray() ? value : new NamingLiterals(context).current(value, type),
+                new NamingLiterals(context).current(value, type),
                 type.isArray() ? source.array() : source,
                 CastContext.EXPLICIT);
         Expr named = catalog(Relations.SYSTEM_SCHEMA, type.toString(), List.of(operand))

@@ -33,6 +33,12 @@ interface Transcript {
     /** A literal names an object, a label or a time, which is called this today. */
     default void named(Expr literal, String name) {}
 
+    /** A literal of {@code regrole}, which only an earlier release could store. */
+    default void roleByName(Expr literal) {}
+
+    /** After its operand. */
+    default void cast(Expression.Cast cast) {}
+
     default void type(TypeName name, SqlType type) {}
 
     default void call(Name name, List<Expression> arguments) {}
