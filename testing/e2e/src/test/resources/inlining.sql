@@ -104,6 +104,25 @@ DROP MATERIALIZED VIEW all_ids
 DROP FUNCTION toll
 PREPARE within AS SELECT id FROM i_t WHERE $1 BETWEEN a AND $2
 EXECUTE within (5, 6)
+-- Columns that are added later
+CREATE TABLE orders.i_late (id int PRIMARY KEY, again int)
+INSERT INTO i_late VALUES (1, 2)
+CREATE FUNCTION all_of() RETURNS text LANGUAGE sql AS 'SELECT to_json(q)::text FROM (SELECT * FROM i_late) q'
+CREATE FUNCTION late(e int) RETURNS int LANGUAGE sql AS 'SELECT e FROM i_late'
+CREATE FUNCTION early(e int) RETURNS int RETURN (SELECT e FROM i_late)
+CREATE VIEW over_late AS SELECT all_of(), late(1), early(1)
+PREPARE of_late AS SELECT late(1)
+EXECUTE of_late
+TABLE over_late
+ALTER TABLE i_late ADD e int DEFAULT 7
+EXECUTE of_late
+TABLE over_late
+ALTER TABLE i_late DROP e
+TABLE over_late
+CREATE VIEW narrow AS SELECT 1 AS x
+CREATE FUNCTION of_view(y int) RETURNS int LANGUAGE sql AS 'SELECT y FROM narrow'
+CREATE OR REPLACE VIEW narrow AS SELECT 1 AS x, 2 AS y
+SELECT of_view(5)
 -- Literals that name a schema, an index or several objects
 CREATE SCHEMA i_first; CREATE VIEW named AS SELECT 1 AS x; CREATE MATERIALIZED VIEW indexed AS SELECT id FROM i_t; CREATE INDEX by_id ON indexed (id)
 CREATE VIEW naming AS SELECT 'i_first'::regnamespace::text AS n, '{named,NULL,by_id}'::regclass[]::text AS c, 'int4'::regtype::text AS t, 'public'::regnamespace::text AS p

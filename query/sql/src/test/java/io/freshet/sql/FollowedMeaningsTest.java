@@ -236,6 +236,36 @@ class FollowedMeaningsTest {
                 .isEqualTo("en-x-icu");
     }
 
+    @Test
+    void aNewColumnRenewsOnlyTheViewsWhoseQuotedBodiesSeeIt() {
+        run("""
+            CREATE TABLE s.t (id int PRIMARY KEY);
+            CREATE FUNCTION late(e int) RETURNS int LANGUAGE sql AS 'SELECT e FROM s.t';
+            CREATE FUNCTION same() RETURNS int LANGUAGE sql AS 'SELECT max(id) FROM s.t';
+            CREATE FUNCTION broken() RETURNS int LANGUAGE sql AS 'SELECT * FROM s.t'""");
+        create("v", "SELECT late(1)");
+        create("kept", "SELECT same(), broken()");
+        run("ALTER TABLE s.t ADD e int");
+        create("later", "SELECT late(2)");
+        run("ALTER TABLE s.t ADD f int");
+
+        assertThat(OutdatedViews.in(catalog, ClusterVersion.spoken()).stream()
+                        .flatMap(views -> Replanner.renew(catalog, views, _ -> {}, ids::incrementAndGet).stream())
+                        .map(renewed -> renewed.view().name()))
+                .containsExactly("v");
+    }
+
+    @Test
+    void aWriteKnowsWhichNewColumnsAQuotedBodySees() {
+        TestCatalog altered = new TestCatalog("s").define("""
+            CREATE TABLE s.t (id int PRIMARY KEY);
+            CREATE FUNCTION late(e int) RETURNS int LANGUAGE sql AS 'SELECT e FROM s.t';
+            ALTER TABLE s.t ADD e int, ADD f int""");
+
+        assertThat(altered.outcome("UPDATE s.t SET e = late(id) + 1")).isEqualTo("0A000");
+        assertThat(altered.outcome("UPDATE s.t SET f = late(id) + 1")).isEqualTo("ok");
+    }
+
     private void run(String definitions) {
         for (Parsed parsed : Sql.parse(definitions)) {
             Environment environment = new Environment(catalog, SystemObjects.NONE, ids::incrementAndGet);

@@ -221,10 +221,16 @@ final class FunctionCalls {
                 ? context.resolver.asWritten(context.environment.zone(), 0, KnownEnums.in(meanings), binder)
                 : context.resolver.asWritten(stored.timeZone(), stored.writtenAt(), KnownEnums.in(meanings), binder);
         try {
-            return context.within(
-                    new BoundText(stored.wording(), function.quoted() ? null : context.inlining.spansOf(stored.sql())),
+            return QuotedBodies.bind(
+                    context,
+                    function,
                     new References(context, meanings, replanned, References.Purpose.INLINING),
-                    function.quoted() && !context.bindsAs(6) ? binder : withLiterals);
+                    references -> context.within(
+                            new BoundText(
+                                    stored.wording(),
+                                    function.quoted() ? null : context.inlining.spansOf(stored.sql())),
+                            references,
+                            function.quoted() && !context.bindsAs(6) ? binder : withLiterals));
         } finally {
 
             // Under whatever view it is called, it reads with the rights of the statement's own role.

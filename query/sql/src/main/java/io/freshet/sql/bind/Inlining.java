@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,9 @@ final class Inlining {
     final Map<PlainViews.Use, PlainViews.Inlined> views = new HashMap<>();
     final Set<Long> editions = new LinkedHashSet<>();
     final Set<Premise> versions = new LinkedHashSet<>();
+
+    /** By relation and name, the columns that {@link QuotedBodies} see. It is all, but to find out whether some make a difference to a plan. */
+    BiPredicate<Long, String> shows = (_, _) -> true;
 
     /** The owner of the materialized view that is being bound, if one is. */
     @Nullable

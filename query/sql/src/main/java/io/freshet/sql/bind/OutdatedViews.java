@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Finds the views that another dialect or an earlier cluster version planned, and those that use the whole rows of a table, or name an enum, that has changed. */
+/** Finds the views that another dialect or an earlier cluster version planned, and those that see all the columns of a table, or name an enum, that has changed. */
 public final class OutdatedViews {
     private OutdatedViews() {}
 
@@ -29,11 +29,13 @@ public final class OutdatedViews {
         List<List<ViewDef>> sets = new ArrayList<>();
         KnownEnums enums = new KnownEnums(catalog);
         Set<Long> editions = editionsIn(catalog);
+        QuotedBodies bodies = new QuotedBodies(catalog);
         catalog.views().stream()
                 .filter(ViewDef::isOfThisDialect)
                 .filter(view -> view.version() < clusterVersion
                         || (view.failure() == null
                                 && (new FollowedTables(catalog).usesAlteredRows(view.plan())
+                                        || bodies.readAlteredTable(view)
                                         || holdsReplacedQueries(view, editions)
                                         || readsRetired(view, catalog)
                                         || enums.hasChangedCast(view))))

@@ -165,6 +165,11 @@ final class OwnRows {
                                         && assigned.stream().anyMatch(place -> table.columnId(place) == column.id())));
         return visited.add(definition.id())
                 && (query.references().stream().anyMatch(isWritten)
+                        || (definition instanceof InlinedDef.Function function
+                                && function.quoted()
+                                && query.inputs().anyMatch(input -> input == catalog.relationOf(table))
+                                && new StoredQuery(function, catalog, context.environment.system())
+                                        .presentInputs().stream().anyMatch(isWritten))
                         || query.wording()
                                 .inlined()
                                 .flatMap(id -> catalog.inlined(id).stream())

@@ -49,12 +49,26 @@ final class References {
     /** Likewise for all the columns that are gone. Only in a trial does a failure stand for each. */
     private final Map<Expr, String> absent = new LinkedHashMap<>();
 
+    private boolean seesPresentColumns;
+    private boolean sawOtherColumns;
+
     /** @param replanned gives the definition that a view is about to have */
     References(Context context, List<Reference> references, UnaryOperator<ViewDef> replanned, Purpose purpose) {
         this.purpose = purpose;
         this.context = context;
         this.references = new ArrayList<>(references);
         this.replanned = replanned;
+    }
+
+    /** The same names, for a text that also sees the columns that its inputs have gained. See {@link QuotedBodies}. */
+    References withPresentColumns() {
+        References present = new References(context, references, replanned, purpose);
+        present.seesPresentColumns = true;
+        return present;
+    }
+
+    boolean sawOtherColumns() {
+        return sawOtherColumns;
     }
 
     /** With the identities that the names were last found to have. */
@@ -164,8 +178,13 @@ final class References {
         Namespace.Range range = now.names().ranges().getFirst();
         List<Field> known = new ArrayList<>();
         Extension rows = new Extension(now.rel(), context.ids);
-        for (Reference.Column column : written.columns()) {
-            int field = fields.get(known.size());
+        for (int place = 0; place < fields.size(); place++) {
+            Reference.Column column = written.columns().get(place);
+            int field = fields.get(place);
+            if (field < 0 && !column.needed() && seesPresentColumns) {
+                sawOtherColumns = true;
+                continue;
+            }
             String name = "column " + column.name() + " of " + written.schema() + "." + written.name();
             if (field < 0 && column.needed() && written.isOfView()) {
                 throw gone(SqlState.UNDEFINED_COLUMN, name);
@@ -175,6 +194,15 @@ final class References {
                     field < 0
                             ? standIn(written, column, name, rows)
                             : range.fields().get(field).value()));
+        }
+        if (seesPresentColumns) {
+            List<String> taken = Field.names(known);
+            sawOtherColumns |= known.addAll(IntStream.range(0, range.fields().size())
+                    .filter(field -> !fields.contains(field))
+                    .mapToObj(range.fields()::get)
+                    .filter(added -> !taken.contains(added.name())
+                            && context.inlining.shows.test(written.relation(), added.name()))
+                    .toList());
         }
         context.rows.noteRelation(known, range.fields());
         return new Input(

@@ -20,6 +20,7 @@ import io.freshet.sql.rel.Lists;
 import io.freshet.sql.syntax.Parser;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -55,6 +56,7 @@ public final class Replanner {
     private final Map<Long, SqlException> lostOrders = new HashMap<>();
 
     private Set<Long> lost = Set.of();
+    private BiPredicate<Long, String> shows = (_, _) -> true;
     private UnaryOperator<ViewDef> mend = UnaryOperator.identity();
 
     /**
@@ -213,15 +215,19 @@ public final class Replanner {
         return Lists.map(replanner.changesTo(catalog.views()), CatalogChange.Replanned::view);
     }
 
-    /** New definitions of the views that use the whole rows of a view whose columns are about to change. */
+    /** New definitions of the views that see all the columns of a view whose columns are about to change. */
     static List<ViewDef> readersOfWholeRows(Catalog catalog, ViewDef replacement, LongSupplier newIds) {
         ViewDef present = catalog.viewOfRelation(replacement.relation()).orElseThrow();
         Replanner replanner = new Replanner(catalog, _ -> false, "can't follow", _ -> {}, newIds);
         catalog.views().forEach(view -> replanner.next.put(view.id(), view.id() == present.id() ? replacement : view));
+        QuotedBodies bodies = new QuotedBodies(catalog);
+        boolean onlyGains = Collections.indexOfSubList(replacement.columns(), present.columns()) == 0;
         return catalog.views().stream()
                 .filter(view -> !present.columns().equals(replacement.columns())
                         && view.plan().reads(present.id())
-                        && ColumnUse.usesWholeRows(view.plan()))
+                        && (ColumnUse.usesWholeRows(view.plan())
+                                || (bodies.read(view, present.relation())
+                                        && (!onlyGains || replanner.seesNewColumns(view)))))
                 .flatMap(view -> replanner.following(view, present).stream())
                 .toList();
     }
@@ -242,7 +248,18 @@ public final class Replanner {
         return Optional.of(plan(view))
                 .filter(planned -> planned.failure() == null
                         && planned.columns().equals(view.columns())
-                        && !planned.plan().equals(view.plan()));
+                        && !planned.plan().equals(view.plan())
+                        && (new FollowedTables(catalog).usesAlteredRows(view.plan())
+                                || new QuotedBodies(catalog).readNarrowedTable(view)
+                                || seesNewColumns(view)));
+    }
+
+    /** Whether the columns that its inputs have gained since it was planned make a difference to its quoted bodies. */
+    private boolean seesNewColumns(ViewDef view) {
+        Replanner blind = new Replanner(catalog, isDue, trouble, check, newIds);
+        blind.next.putAll(next);
+        blind.shows = new QuotedBodies(catalog).knownTo(view);
+        return !blind.plan(view).plan().equals(plan(view).plan());
     }
 
     private List<CatalogChange.Replanned> changesTo(Collection<ViewDef> views) {
@@ -342,11 +359,12 @@ public final class Replanner {
                                 view.sources(),
                                 this::nextOf);
                 Databases databases = new Databases(catalog, KnownEnums.in(meanings));
-                bound.add(Context.bind(
-                        environment, List.of(), 0, databases, new Inlining(environment.role(), false), context -> {
-                            leniency.accept(context.deadBranches);
-                            return bind(view, meanings, context, leniency);
-                        }));
+                Inlining inlining = new Inlining(environment.role(), false);
+                inlining.shows = shows;
+                bound.add(Context.bind(environment, List.of(), 0, databases, inlining, context -> {
+                    leniency.accept(context.deadBranches);
+                    return bind(view, meanings, context, leniency);
+                }));
             } catch (SqlException e) {
                 refusals.add(e);
             }

@@ -4,6 +4,7 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.Catalog;
+import io.freshet.plan.InheritedOrders;
 import io.freshet.plan.InlinedDef;
 import io.freshet.plan.InlinedQuery;
 import io.freshet.plan.Plan;
@@ -89,11 +90,14 @@ public final class StoredQuery {
         }
         references.forEach(References::checkKnown);
         if (view == null) {
-            bind(environment, references, context -> {
-                References known = asStored(context, References.Purpose.INLINING);
-                known.requireNoneMissedBy(meaningOf(Parser.parseStored(sql).query(), context).plan);
-                return known;
-            });
+            bind(
+                    environment,
+                    references,
+                    context -> asStored(context, known -> {
+                        known.requireNoneMissedBy(
+                                meaningOf(Parser.parseStored(sql).query(), context).plan);
+                        return known;
+                    }));
         }
         Restated restated = restated();
         Query fresh = Parser.parseStored(restated.text).query();
@@ -106,6 +110,17 @@ public final class StoredQuery {
                     SqlState.FEATURE_NOT_SUPPORTED, "no text was found that still means what its query does");
         }
         return restated.text;
+    }
+
+    /** What a function reads today, which for a quoted body may be more than when it was made. */
+    List<Reference> presentInputs() {
+        return bind(
+                environment,
+                references,
+                context -> asStored(
+                        context,
+                        _ -> Reference.of(InheritedOrders.ignored(
+                                meaningOf(Parser.parseStored(sql).query(), context).plan))));
     }
 
     /** A function's parameters, result and options, with the times that its defaults have fixed. */
@@ -138,24 +153,33 @@ public final class StoredQuery {
 
     private Restated restated(Consumer<DeadBranches> leniency) {
         Parser.Stored stored = Parser.parseStored(sql);
-        return bind(environment, references, context -> {
-            asStored(context, view == null ? References.Purpose.INLINING : References.Purpose.REPLANNING);
-            context.text = new BoundText(wording, stored.spans());
-            leniency.accept(context.deadBranches);
-            Respelling respelling = new Respelling(context, sql, stored.spans(), function);
-            Meaning meaning = meaningOf(stored.query(), context);
-            if (view != null) {
-                context.deadBranches.requireNoneMissedBy(meaning.plan, view.plan());
-            }
-            return new Restated(respelling.text(), meaning);
-        });
+        return bind(
+                environment,
+                references,
+                context -> asStored(context, _ -> {
+                    context.text = new BoundText(wording, stored.spans());
+                    leniency.accept(context.deadBranches);
+                    Respelling respelling = new Respelling(context, sql, stored.spans(), function);
+                    Meaning meaning = meaningOf(stored.query(), context);
+                    if (view != null) {
+                        context.deadBranches.requireNoneMissedBy(meaning.plan, view.plan());
+                    }
+                    return new Restated(respelling.text(), meaning);
+                }));
     }
 
-    private References asStored(Context context, References.Purpose purpose) {
-        References known = new References(context, references, UnaryOperator.identity(), purpose);
-        context.references = known;
-        context.text = new BoundText(wording);
-        return known;
+    private <T> T asStored(Context context, Function<References, T> binder) {
+        References written = new References(
+                context,
+                references,
+                UnaryOperator.identity(),
+                view == null ? References.Purpose.INLINING : References.Purpose.REPLANNING);
+        Function<References, T> with = known -> {
+            context.references = known;
+            context.text = new BoundText(wording);
+            return binder.apply(known);
+        };
+        return function == null ? with.apply(written) : QuotedBodies.bind(context, function, written, with);
     }
 
     private static <T> T bind(Environment environment, List<Reference> references, Function<Context, T> binder) {
