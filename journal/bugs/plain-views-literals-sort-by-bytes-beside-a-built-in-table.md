@@ -1,13 +1,13 @@
-# A plain view's literals sorted by bytes beside a built-in table
+# Literals sorted by bytes beside a built-in table
 
 **Found by** a model testing SQL beside PostgreSQL. It has no script.
 
-**How it showed.** A plain view that reads nothing had a followed database's collation beside one of its tables, and `C` once a built-in table was joined too.
+**How it showed.** Literals, in a statement or in a plain view that reads nothing, had a followed database's collation beside one of its tables, and `C` once a built-in table was joined too.
 
-**Cause.** It was bound for all its reader's sources, which then had no default in common.
+**Cause.** Text of a built-in table has no collation in its type, and neither had its origin. So it could not be told from text that comes from no table, and the statement had to have no default.
 
-**Fix.** It is bound for the followed ones.
+**Fix.** From cluster version 6 such a statement has the followed default, at the weakest strength. What is made from a built-in table has an origin of its own (`Origins.IN_C`), and keeps `C`.
 
-**Not taken.** Giving the statement's own literals that default too. By reading, `coalesce` of a built-in column and a literal would then lose `C`.
+**First attempt.** Binding a plain view for the followed sources alone. That left the statement's own literals.
 
-**Test.** `FollowedMeaningsTest.aPlainViewOfLiteralsFollowsTheDatabaseBesideABuiltInTableToo`. **Cost.** None was measured.
+**Test.** `FollowedMeaningsTest.besideBothKindsOfTableOnlyTextFromTheBuiltInOneIsInC`. **Cost.** Materialized views over both kinds of table may be computed again after the raise.

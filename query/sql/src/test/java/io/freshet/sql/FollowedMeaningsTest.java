@@ -223,6 +223,51 @@ class FollowedMeaningsTest {
                 .isEqualTo("en-x-icu");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            en-x-icu; 'a'
+            en-x-icu; upper('a')
+            en-x-icu; CASE WHEN o.k > 0 THEN 'a' ELSE 'B' END
+            en-x-icu; (SELECT min(x) FROM (VALUES ('a'), ('B')) v (x))
+            en-x-icu; unnest(ARRAY['a', 'B'])
+            en-x-icu; o.k::text || 'a'
+            en-x-icu; coalesce(p.name, o.k::text)
+            C; p.name || 'a'
+            C; 'a'::text || p.name
+            C; substr(p.name, o.k::int)
+            C; p.id::text
+            C; p.id || 'a'
+            C; format('%s', p.id)
+            C; coalesce('a', p.name)
+            C; nullif(p.name, 'a')
+            C; greatest(p.name, 'a'::text)
+            C; CASE WHEN p.id > 0 THEN p.name ELSE 'a' END
+            C; CASE WHEN p.id > 0 THEN p.name END
+            C; unnest(ARRAY['a', p.name])
+            C; p.doc ->> 'a'
+            C; ('{}'::jsonb || p.doc) ->> 'a'
+            C; (SELECT d ->> 'a' FROM (SELECT coalesce(doc, '{}') || '{}'::jsonb FROM s.picked) q (d))
+            C; jsonb_object_keys(p.doc)
+            C; lag(p.name, 1, 'a') OVER (ORDER BY p.id)
+            C; (sum(p.id) OVER ())::text
+            C; string_agg(p.name, ',')
+            C; max(p.id)::text
+            C; (SELECT min(x) FROM (SELECT 'a' UNION SELECT name FROM s.picked) v (x))
+            C; (SELECT min(x) FROM (VALUES ('a'), (p.name)) v (x))
+            C; (ARRAY(SELECT name FROM s.picked))[1]
+            """)
+    void besideBothKindsOfTableOnlyTextFromTheBuiltInOneIsInC(String collation, String value) {
+        follow(LABELS, 1, Collations.named("en-x-icu").orElseThrow());
+        run("CREATE TABLE s.picked (id int PRIMARY KEY, name text, doc jsonb)");
+
+        assertThat(bind("v", "SELECT " + value + " FROM shop.orders o, s.picked p")
+                        .types()
+                        .getFirst()
+                        .collation()
+                        .name())
+                .isEqualTo(collation);
+    }
+
     @Test
     void aPlainViewOfLiteralsFollowsTheDatabaseBesideABuiltInTableToo() {
         follow(LABELS, 1, Collations.named("en-x-icu").orElseThrow());

@@ -37,7 +37,10 @@ public record Conventions(
     /** Tells which databases a value is made from. */
     @FunctionalInterface
     public interface Origins {
-        /** Their default collation, or null if that is C or there are none. */
+        /** For databases whose default is C, which gives way to any other's. */
+        Collated IN_C = new Collated(Collation.C, Collated.Strength.SHARED);
+
+        /** Their default collation, or null if there are none. */
         @Nullable
         Collated defaultOf(Expr value);
     }
@@ -101,14 +104,30 @@ public record Conventions(
             Collated own = operand.type().scalar().collated();
             met = Collated.meet(met, own != null && operand instanceof Expr.Column ? own.asColumn() : own);
         }
-        boolean decided = met == null
-                ? origins != null && collation == null && operands.stream().anyMatch(Conventions::isStoredText)
-                : met.strength() != Collated.Strength.SHARED;
-        return decided ? met : defaultOf(operands);
+        if (met != null && met.strength() != Collated.Strength.SHARED) {
+            return met;
+        }
+        return operands.stream().anyMatch(operand -> isInC(operand.type()) && isStored(operand))
+                ? null
+                : defaultOf(operands);
     }
 
-    private static boolean isStoredText(Expr operand) {
-        return operand.type().isCollatable() && Exprs.anyMatch(operand, Expr.Column.class::isInstance);
+    /** Whether text of this type keeps C beside text that comes from no database. */
+    private boolean isInC(SqlType type) {
+        return origins != null && type.isCollatable() && type.scalar().collated() == null;
+    }
+
+    private static boolean isStored(Expr operand) {
+        return Exprs.anyMatch(operand, Expr.Column.class::isInstance);
+    }
+
+    /** The type of a column that takes values of these types, of which it is the common one. */
+    SqlType uniting(SqlType common, List<SqlType> types) {
+        Collated met = common.scalar().collated();
+        return (met == null || met.strength() == Collated.Strength.SHARED)
+                        && types.stream().anyMatch(this::isInC)
+                ? common.with(null)
+                : origins != null && !common.isCollatable() && types.contains(common) ? common : complete(common);
     }
 
     /** The default collation of the databases that these come from, or else the statement's. */
@@ -117,11 +136,14 @@ public record Conventions(
         if (origins == null) {
             return collation == null ? null : new Collated(collation, Collated.Strength.DEFAULT);
         }
-        Collated met = collation == null ? null : new Collated(collation, Collated.Strength.SHARED);
+        Collated met = null;
         for (Expr operand : operands) {
             met = Collated.meet(met, origins.defaultOf(operand));
         }
-        return met;
+        if (met == null) {
+            return collation == null ? null : new Collated(collation, Collated.Strength.SHARED);
+        }
+        return met.equals(Origins.IN_C) ? null : met;
     }
 
     /** With the currency or the database's collation of the first operand of its kind that has one. */
@@ -133,6 +155,7 @@ public record Conventions(
         Collated home = defaultOf(operands);
         TypeDetail ofDatabase = home == null ? null : new TypeDetail.DatabaseCollation(home.collation());
         return type.withDetail(operands.stream()
+                .filter(operand -> origins == null || home != null || kind == TypeKind.MONEY || isStored(operand))
                 .map(operand -> operand.type().scalar())
                 .filter(other -> other.kind() == kind)
                 .map(SqlType::detail)

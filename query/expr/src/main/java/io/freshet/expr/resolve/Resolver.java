@@ -307,6 +307,7 @@ public final class Resolver {
         SqlType common = conventions.complete(commonType(construct, types), operands);
         return operands.stream()
                 .map(operand -> cast(operand, common, CastContext.IMPLICIT))
+                .map(operand -> conventions.origins() == null ? operand : Conventions.relabel(operand, common))
                 .toList();
     }
 
@@ -321,7 +322,7 @@ public final class Resolver {
                     .collect(Collectors.joining(" and "));
             throw new SqlException(SqlState.DATATYPE_MISMATCH, construct + " types " + names + " cannot be matched");
         }
-        return conventions.complete(common);
+        return conventions.uniting(common, types);
     }
 
     public static boolean canCast(SqlType from, SqlType to, CastContext context) {

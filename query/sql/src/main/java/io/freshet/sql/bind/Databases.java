@@ -1,5 +1,6 @@
 package io.freshet.sql.bind;
 
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -63,9 +64,16 @@ final class Databases {
         return read.stream().map(this::collationOf).distinct().count() > 1;
     }
 
-    /** What the default collations of these sources agree on. C gives way to any other, and is null. */
+    /** The {@link Conventions.Origins origin} of a column that is made from these sources. */
     @Nullable
-    Collated defaultOf(Collection<String> sources) {
+    Collated originOf(Collection<String> sources) {
+        return sources.stream().allMatch(Frontier.TIME::equals)
+                ? null
+                : Collated.meet(Conventions.Origins.IN_C, defaultOf(sources));
+    }
+
+    /** What the default collations of these sources agree on. C gives way to any other, and is null. */
+    private @Nullable Collated defaultOf(Collection<String> sources) {
         Collated met = null;
         for (String source : sources) {
             Optional<Collation> own = collationOf(source);
@@ -84,7 +92,10 @@ final class Databases {
 
     /** A statement has a database's currency if all that it reads agrees on that. */
     Conventions conventions(@Nullable String zone, Conventions.Origins origins) {
-        Collated agreed = read.stream().map(this::collationOf).allMatch(Optional::isPresent) ? defaultOf(read) : null;
+        Collated agreed = ClusterVersion.spoken() >= 6
+                        || read.stream().map(this::collationOf).allMatch(Optional::isPresent)
+                ? defaultOf(read)
+                : null;
         return new Conventions(
                 zone,
                 agreed == null ? null : agreed.collation(),
@@ -179,13 +190,6 @@ final class Databases {
                 .filter(labels -> named.stream().noneMatch(labels::isSameVersion))
                 .toList()
                 .forEach(named::add);
-    }
-
-    /** The sources whose conventions hold for a plain view that reads none. A built-in one has none to lend. */
-    List<String> lenders() {
-        return read.stream()
-                .filter(source -> catalog.followed(source).isPresent())
-                .toList();
     }
 
     List<String> sources() {

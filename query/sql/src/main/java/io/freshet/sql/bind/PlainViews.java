@@ -87,7 +87,7 @@ final class PlainViews {
                         && context.databases.count() > 0
                         && context.bindsAs(6)
                         && !context.databases.lendNothing()
-                ? inlined(view, stated, context.databases.lenders())
+                ? inlined(view, stated, context.databases.sources())
                 : alone;
 
         List<Expr> results = new ArrayList<>();

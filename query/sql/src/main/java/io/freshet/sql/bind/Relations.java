@@ -132,7 +132,7 @@ final class Relations {
             List<Set<String>> origins = new ColumnSources(catalog).of(definition);
             for (int place = 0; place < origins.size(); place++) {
                 context.ids.giveDefault(
-                        rows.rel().columns().get(place), context.databases.defaultOf(origins.get(place)));
+                        rows.rel().columns().get(place), context.databases.originOf(origins.get(place)));
             }
         }
         return rows;

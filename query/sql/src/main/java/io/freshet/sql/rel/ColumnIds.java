@@ -68,7 +68,7 @@ public final class ColumnIds {
         }
     }
 
-    /** The default collation of the databases whose columns a value is made from, or null if that is C or not known. */
+    /** The default collation of the databases whose columns a value is made from, or null if there are none. */
     public @Nullable Collated defaultOf(Expr value) {
         if (value instanceof Column column) {
             return column.type().scalar().detail() instanceof TypeDetail.DatabaseCollation(Collation own)
