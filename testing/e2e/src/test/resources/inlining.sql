@@ -104,6 +104,20 @@ DROP MATERIALIZED VIEW all_ids
 DROP FUNCTION toll
 PREPARE within AS SELECT id FROM i_t WHERE $1 BETWEEN a AND $2
 EXECUTE within (5, 6)
+-- What PostgreSQL refuses
+SELECT 'b' BETWEEN 'A' COLLATE "C" AND 'Z'
+SELECT 'b' BETWEEN ('A' COLLATE "C") AND 'Z' COLLATE "C"
+SELECT 'b' COLLATE public."C"
+SELECT 'b' COLLATE pg_catalog."C"
+SELECT current_user < c FROM (SELECT 'b' COLLATE "en-x-icu") q (c)
+UPDATE i_t SET a = 3000000000 WHERE id = 99
+UPDATE i_t SET a = CASE WHEN false THEN 1 / 0 ELSE a END WHERE id = 99
+UPDATE i_t SET a = pg_typeof(a)::text::int WHERE id = 99
+PREPARE failing AS UPDATE i_t SET a = 1 / 0 WHERE id = 99
+EXECUTE failing
+CREATE VIEW sliced AS SELECT v[1:1], ARRAY(SELECT v[1]) FROM (SELECT '{a}'::varchar(3)[]) q (v)
+SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'sliced'::regclass
+TABLE sliced
 -- Columns that are added later
 CREATE TABLE orders.i_late (id int PRIMARY KEY, again int)
 INSERT INTO i_late VALUES (1, 2)
@@ -124,9 +138,9 @@ CREATE FUNCTION of_view(y int) RETURNS int LANGUAGE sql AS 'SELECT y FROM narrow
 CREATE OR REPLACE VIEW narrow AS SELECT 1 AS x, 2 AS y
 SELECT of_view(5)
 -- Literals that name a schema, an index or several objects
-CREATE SCHEMA i_first; CREATE VIEW named AS SELECT 1 AS x; CREATE MATERIALIZED VIEW indexed AS SELECT id FROM i_t; CREATE INDEX by_id ON indexed (id)
-CREATE VIEW naming AS SELECT 'i_first'::regnamespace::text AS n, '{named,NULL,by_id}'::regclass[]::text AS c, 'int4'::regtype::text AS t, 'public'::regnamespace::text AS p
-ALTER SCHEMA i_first RENAME TO i_second; ALTER VIEW named RENAME TO renamed; ALTER INDEX by_id RENAME TO by_key
+CREATE SCHEMA i_first; CREATE VIEW listed AS SELECT 1 AS x; CREATE MATERIALIZED VIEW indexed AS SELECT id FROM i_t; CREATE INDEX by_id ON indexed (id)
+CREATE VIEW naming AS SELECT 'i_first'::regnamespace::text AS n, '{listed,NULL,by_id}'::regclass[]::text AS c, 'int4'::regtype::text AS t, 'public'::regnamespace::text AS p
+ALTER SCHEMA i_first RENAME TO i_second; ALTER VIEW listed RENAME TO renamed; ALTER INDEX by_id RENAME TO by_key
 TABLE naming
 DROP SCHEMA i_second
 DROP SCHEMA i_second CASCADE

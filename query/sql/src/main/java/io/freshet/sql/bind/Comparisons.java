@@ -2,6 +2,8 @@ package io.freshet.sql.bind;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.Collated;
+import io.freshet.expr.Collation;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
@@ -9,12 +11,15 @@ import io.freshet.expr.resolve.Resolver;
 import io.freshet.sql.rel.Conditions;
 import io.freshet.sql.rel.Lists;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Operators and tests over rows of values. A single value is a row of one. */
 final class Comparisons {
+    private static final Set<String> ORDERS = Set.of("<", "<=", ">", ">=");
+
     private final Context context;
     private final Resolver resolver;
 
@@ -26,7 +31,11 @@ final class Comparisons {
     Expr compare(List<Expr> left, String symbol, List<Expr> right) {
         checkSizes(left, right);
         if (left.size() == 1) {
-            return resolver.operator(symbol, left.getFirst(), right.getFirst());
+            Expr first = left.getFirst();
+            Expr second = right.getFirst();
+            return ORDERS.contains(symbol) && context.bindsAs(6)
+                    ? resolver.operator(symbol, nameInC(first, second), nameInC(second, first))
+                    : resolver.operator(symbol, first, second);
         }
         return switch (symbol) {
             case "=" -> Exprs.and(pairs(left, right, (a, b) -> resolver.operator(symbol, a, b)));
@@ -34,6 +43,15 @@ final class Comparisons {
             case "<", "<=", ">", ">=" -> order(repeated(left, 2), symbol, repeated(right, 2));
             default -> throw SqlException.unsupported("operator " + symbol + " on rows");
         };
+    }
+
+    /** A name from the session or the catalogs has C as a collation of its own, which matters beside text that has another. */
+    private static Expr nameInC(Expr value, Expr other) {
+        return value instanceof Expr.Param
+                        && value.type().equals(SqlType.NAME)
+                        && other.type().collated() != null
+                ? new Expr.Cast(value, SqlType.NAME.with(new Collated(Collation.C, Collated.Strength.IMPLICIT)), false)
+                : value;
     }
 
     /** The first pair that isn't equal decides, and if it holds a NULL the result is NULL. */

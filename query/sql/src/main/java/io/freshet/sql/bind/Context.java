@@ -289,6 +289,16 @@ final class Context {
         return resolver.collate(value, collation.equals("default") ? null : databases.collation(collation));
     }
 
+    /** An array with the declared length or precision of what it is made of. Not in a materialized view, whose sinks need its types to stay. */
+    Expr withModifierOf(SqlType source, Expr array) {
+        return source.scalar().hasModifier() && hasSession()
+                ? new Expr.Cast(
+                        array,
+                        source.scalar().array().with(array.type().scalar().collated()),
+                        false)
+                : array;
+    }
+
     /** A value that will be sorted by. */
     Expr sortable(Expr value) {
         value.type().requireOrder();

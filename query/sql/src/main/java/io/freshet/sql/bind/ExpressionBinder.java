@@ -96,9 +96,12 @@ final class ExpressionBinder {
             case Expression.Array(List<Expression> elements) -> resolver.array(bindAll(elements));
             case Expression.Subscript(Expression array, List<Expression> indexes) ->
                 subscript(bind(array), bindAll(indexes));
-            case Expression.Slice slice ->
-                resolver.function(
-                        Builtins.SLICE, List.of(bind(slice.array()), index(slice.first()), index(slice.last())));
+            case Expression.Slice slice -> {
+                Expr array = bind(slice.array());
+                yield context.withModifierOf(
+                        array.type(),
+                        resolver.function(Builtins.SLICE, List.of(array, index(slice.first()), index(slice.last()))));
+            }
             case Expression.Call call -> new CallBinder(context, scope, this).bind(call);
             case Expression.FieldOf field -> new CallBinder(context, scope, this).field(field);
             case Expression.Star _ -> throw SqlException.unsupported("a whole-row reference");

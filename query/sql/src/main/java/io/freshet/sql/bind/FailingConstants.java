@@ -7,13 +7,14 @@ import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.Plan;
+import io.freshet.plan.Write;
 import java.util.stream.Stream;
 
 /**
  * PostgreSQL's planner computes constants, so {@code 1 / 0} fails a query even if no row needs it. This raises the same
  * error where that is certain: for arithmetic and casts to numbers, in a query's results and in its conditions on tables.
  */
-final class FailingConstants {
+public final class FailingConstants {
     private FailingConstants() {}
 
     static Plan checked(Plan plan, Catalog catalog) {
@@ -29,6 +30,35 @@ final class FailingConstants {
             }
         }
         return plan;
+    }
+
+    /** The same for a number that an UPDATE assigns, once it is run: a statement's literals may have become parameters. */
+    public static void check(Write write, Bindings bindings) {
+        if (write instanceof Write.Returning returning) {
+            check(returning.write(), bindings);
+        } else if (write instanceof Write.Update update) {
+            for (Write.Assignment assignment : update.assignments()) {
+                if (isArithmetic(assignment.value()) && Exprs.canFail(assignment.value())) {
+                    Evaluator.compile(assignment.value()).value(bindings);
+                }
+            }
+        }
+    }
+
+    private static boolean isArithmetic(Expr expr) {
+        return isNumber(expr.type().kind())
+                && (expr instanceof Expr.Literal
+                        || expr instanceof Expr.Param
+                        || (isCastOrCall(expr) && expr.children().stream().allMatch(FailingConstants::isArithmetic)));
+    }
+
+    private static boolean isCastOrCall(Expr expr) {
+        return expr instanceof Expr.Cast
+                || (expr instanceof Expr.Call call && !call.name().startsWith("$"));
+    }
+
+    private static boolean isNumber(TypeKind kind) {
+        return kind.isInteger() || kind.isFloat() || kind == TypeKind.NUMERIC;
     }
 
     /** Whether no input column can be a constant that PostgreSQL would put in the column's place. */
@@ -90,13 +120,9 @@ final class FailingConstants {
     /** Arithmetic on constants is still in a plan only if it fails. */
     private static boolean isUnfolded(Expr expr) {
         return expr.children().stream().allMatch(Expr.Literal.class::isInstance)
-                && (expr instanceof Expr.Cast
-                        || (expr instanceof Expr.Call call && !call.name().startsWith("$")))
+                && isCastOrCall(expr)
                 && Stream.concat(Stream.of(expr), expr.children().stream())
                         .map(part -> part.type().kind())
-                        .allMatch(kind -> kind.isInteger()
-                                || kind.isFloat()
-                                || kind == TypeKind.NUMERIC
-                                || (expr instanceof Expr.Cast && kind == TypeKind.TEXT));
+                        .allMatch(kind -> isNumber(kind) || (expr instanceof Expr.Cast && kind == TypeKind.TEXT));
     }
 }

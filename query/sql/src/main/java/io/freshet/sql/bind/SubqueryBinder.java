@@ -71,7 +71,8 @@ final class SubqueryBinder {
         Expr empty = context.resolver.cast(Exprs.unknown("{}"), array.type(), CastContext.IMPLICIT);
         return scalar(
                 input.rel().aggregate(List.of(), List.of(call), List.of(array)),
-                new Expr.Coalesce(List.of(array, empty), array.type()));
+                context.withModifierOf(
+                        onlyField(cut).value().type(), new Expr.Coalesce(List.of(array, empty), array.type())));
     }
 
     /** {@code x op ALL (rows)} is {@code NOT (x negated-op ANY (rows))}. */

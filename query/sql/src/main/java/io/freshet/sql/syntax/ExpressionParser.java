@@ -1,6 +1,7 @@
 package io.freshet.sql.syntax;
 
 import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.Expression.Call;
 import io.freshet.sql.ast.Expression.Not;
@@ -194,9 +195,44 @@ final class ExpressionParser {
     private Expression between(Expression operand) {
         boolean symmetric = in.accept("symmetric");
         in.accept("asymmetric");
+        Token first = in.peek();
+        boolean needsParentheses = hasBareSuffix();
         Expression low = tighterThan(Precedence.NOT);
+        int end = in.peek().start();
+        if (needsParentheses) {
+            in.refuseUnlessStored(
+                    new SqlException(
+                            SqlState.SYNTAX_ERROR,
+                            "syntax error: COLLATE or AT TIME ZONE needs parentheses between BETWEEN and AND"),
+                    edits -> {
+                        edits.insert(first.start(), "(");
+                        edits.insert(end, ") ");
+                    });
+        }
         in.expect("and");
         return new Expression.Between(operand, low, lastOperand(Precedence.MEMBERSHIP), symmetric);
+    }
+
+    /** Whether the lower bound that comes next has COLLATE or AT TIME ZONE outside any brackets or CASE. */
+    private boolean hasBareSuffix() {
+        for (int ahead = 0, depth = 0; depth >= 0 && in.peek(ahead).kind() != Token.Kind.END; ahead++) {
+            Token token = in.peek(ahead);
+            Precedence operator = Precedence.of(token, in.peek(ahead + 1));
+            if (depth == 0
+                    && (operator == Precedence.AND
+                            || operator == Precedence.COLLATE
+                            || operator == Precedence.AT_TIME_ZONE)) {
+                return operator != Precedence.AND;
+            }
+            switch (token.syntax()) {
+                case "(", "[", "case" -> depth++;
+                case ")", "]", "end" -> depth--;
+                // Any word may be a name there.
+                case "." -> ahead++;
+                default -> {}
+            }
+        }
+        return false;
     }
 
     private Expression match(Expression left, String symbol, String escapeFunction) {

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -142,6 +143,14 @@ final class Tokens {
             spans.note(part, new Spans.Span(first.start(), tokens.get(at - 1).end()));
         }
         return part;
+    }
+
+    /** Refuses a form that release 0.4.0 took, unless it may have stored this text. */
+    void refuseUnlessStored(SqlException refusal, Consumer<Edits> correction) {
+        if (spans == null) {
+            throw refusal;
+        }
+        spans.noteCorrection(correction);
     }
 
     /** What the parser gives. If that is null, it has taken no token. */

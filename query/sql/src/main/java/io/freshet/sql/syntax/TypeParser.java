@@ -1,6 +1,11 @@
 package io.freshet.sql.syntax;
 
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.function.Identifiers;
+import io.freshet.expr.locale.Collations;
 import io.freshet.sql.ast.Expression;
+import io.freshet.sql.ast.Name;
 import io.freshet.sql.ast.TypeName;
 import io.freshet.sql.syntax.Token.Kind;
 import java.util.List;
@@ -106,7 +111,18 @@ final class TypeParser {
     /** The name in a COLLATE clause, without its schema. */
     String collation() {
         in.expect("collate");
-        return in.qualifiedName().name();
+        Name name = in.qualifiedName();
+        if (name.schema() != null
+                && !name.schema().equals("pg_catalog")
+                && (name.name().equals("default")
+                        || Collations.named(name.name()).isPresent())) {
+            in.refuseUnlessStored(
+                    new SqlException(
+                            SqlState.UNDEFINED_OBJECT,
+                            "collation \"" + name + "\" for encoding \"UTF8\" does not exist"),
+                    edits -> edits.replace(new Spans.Span(name.start(), name.end()), Identifiers.quote(name.name())));
+        }
+        return name.name();
     }
 
     List<Integer> modifiers() {

@@ -17,6 +17,7 @@ import io.freshet.plan.Premise;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.ast.Command;
+import io.freshet.sql.bind.FailingConstants;
 import io.freshet.sql.bound.Bound;
 import java.util.ArrayList;
 import java.util.List;
@@ -175,8 +176,13 @@ final class StatementRunner {
         Bindings bindings = execution.bindings();
         return switch (planned.prepared().statement()) {
             case Bound.Modify modify ->
-                beforeWriting(job, modify.writes().getFirst().table())
-                        .thenCompose(_ -> writes.modify(job, modify, bindings));
+                beforeWriting(job, modify.writes().getFirst().table()).thenCompose(_ -> {
+                    // The results of those are parameters too, but no constants.
+                    if (planned.prepared().sessionCalls().isEmpty()) {
+                        FailingConstants.check(modify.writes().getFirst(), bindings);
+                    }
+                    return writes.modify(job, modify, bindings);
+                });
             case Bound.ModifyEach modify ->
                 beforeWriting(job, modify.write().table())
                         .thenCompose(_ -> writes.modifyEach(job, modify, planned, bindings));
