@@ -10,4 +10,7 @@ Found by a tester.
 
 **Test.** `PostgresMigrationsTest.aPreparedStatementKeepsItsCollationWhenColumnsChangeTheirTypes`, seen failing without the fix, and `bugs/promise/prepared-statement-with-text-fails-after-a-column-is-widened.py`.
 
-**Cost.** None for a statement whose types have not changed. It still gives `0A000` if the parameter's own column changes from an enum, or from `money` in a locale other than C, to another type.
+**Cost.** None for a statement whose types have not changed.
+
+**Later.** It still gave `0A000` if the parameter's own column changed from an enum, or from `money` in a locale other than C, to another kind of type. The parameter now keeps its type there too,
+so a comparison gives `42883` (`PostgresMigrationsTest.aParameterStaysAnEnumWhenItsColumnBecomesText`).

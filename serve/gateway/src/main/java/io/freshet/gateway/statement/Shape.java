@@ -43,9 +43,10 @@ public record Shape(List<SqlType> parameters, @Nullable List<ColumnDef> columns)
         return declaration.size() == types.size() ? Optional.of(declaration) : Optional.empty();
     }
 
-    /** Unless a type has stayed as it is, its OID must describe all of it. */
+    /** Unless a type has stayed as it is, or its column has become of another kind, its OID must describe all of it. */
     private static Optional<SqlType> declarationFor(SqlType type, SqlType inferred) {
         return type.equals(inferred)
+                        || type.scalar().kind() != inferred.scalar().kind()
                 ? Optional.of(type)
                 : SqlType.ofOid(type.oid()).filter(type::equals);
     }

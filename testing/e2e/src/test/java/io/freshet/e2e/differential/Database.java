@@ -1,5 +1,6 @@
 package io.freshet.e2e.differential;
 
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.row.RowBatch;
 import io.freshet.expr.Datum;
@@ -12,6 +13,8 @@ import io.freshet.plan.ViewDef;
 import io.freshet.sql.Sql;
 import io.freshet.sql.ast.Command;
 import io.freshet.sql.ast.Parsed;
+import io.freshet.sql.bind.OutdatedViews;
+import io.freshet.sql.bind.Replanner;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.SystemObjects;
@@ -55,6 +58,17 @@ final class Database {
                         ((Bound.Define) Sql.bind(parsed, environment, List.of()).statement()).guarded());
             }
         }
+        switchTo(changed);
+    }
+
+    /** Replaces the views that are outdated, as a gateway does in the background. */
+    void renew() {
+        OutdatedViews.in(catalog, ClusterVersion.spoken())
+                .forEach(views -> Replanner.renew(catalog, views, _ -> {}, () -> ++lastId)
+                        .forEach(renewed -> switchTo(catalog.apply(new CatalogChange.RenewView(renewed)))));
+    }
+
+    private void switchTo(Catalog changed) {
         List<Long> drafts =
                 changed.replacements().drafts().stream().map(ViewDef::id).toList();
         catalog = drafts.isEmpty()

@@ -156,6 +156,7 @@ class ExportTest {
 
         private boolean run(String sql) {
             boolean done = attempt(database, sql);
+            database.renew();
             log.append(done ? sql + ";\n" : "");
             return done;
         }

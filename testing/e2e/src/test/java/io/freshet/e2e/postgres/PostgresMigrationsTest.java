@@ -351,6 +351,22 @@ FROM generate_series(1, current_setting('max_replication_slots')::int - (SELECT 
     }
 
     @Test
+    void aParameterStaysAnEnumWhenItsColumnBecomesText() throws SQLException {
+        try (Following source = start(
+                        "retyped_enum",
+                        "CREATE TYPE mood AS ENUM ('sad'); CREATE TABLE t (id int PRIMARY KEY, mood mood)");
+                Connection session = Following.freshet().connect(1)) {
+            source.read("TABLE retyped_enum.t");
+            Following.rows(session, "PREPARE p AS SELECT id FROM retyped_enum.t WHERE mood = $1");
+            source.write("ALTER TABLE t ALTER mood TYPE text");
+            source.read("TABLE retyped_enum.t");
+
+            assertThatThrownBy(() -> Following.rows(session, "EXECUTE p ('sad')"))
+                    .hasMessageContaining("operator does not exist");
+        }
+    }
+
+    @Test
     void aPlainViewMeansWhatItMeant() throws SQLException {
         try (Following source = start(
                         "plainly",
