@@ -18,3 +18,5 @@ then kept a column that its function no longer saw (`wrong/view-keeps-a-column-t
 
 **Cost.** A view has its earlier meaning until it has been filled again. One that needs no filling is bound again at each change of the catalog. Dropping or renaming any column
 of such a table fills the view again, and a column that it has come to read can't be dropped from a built-in table. Nothing was timed.
+
+`ExportTest` took a materialized view's plan for final, and so failed once a column took a parameter's name. Its catalog now renews outdated views, as a gateway does.

@@ -6,7 +6,7 @@ Script: `sql/role-or-schema-in-a-views-literal-passes-to-a-namesake.sql`. **Foun
 
 **Cause.** `NamingLiterals` noted only single relations and functions.
 
-**Fix.** From cluster version 6 it notes schemas, indexes, types and each element of an array. A `regrole` literal is refused in a new definition, as in PostgreSQL.
+**Fix.** From cluster version 6 it notes schemas, indexes, enums and each element of an array. A `regrole` literal is refused in a new definition, as in PostgreSQL.
 An export writes an earlier one as a cast from `text`.
 
 **Failed attempt.** The first version put `::text` after the literal, so `regrole 'ann'` was exported as something that is refused. A model testing it found that.

@@ -26,3 +26,8 @@ no rows), and drops the length of an array's elements in a slice and in `ARRAY()
 **Cost.** None was measured.
 
 **Later.** Those aggregates now count where they are written (`WrittenCalls.mentioning`), and an unused `WINDOW` is bound. Lines of `inlining.sql` hold that.
+
+**Later still** (`sql/statements-that-postgres-refuses-are-answered.sql`). Bare `COLLATE` in a lower bound, a built-in collation under another schema, the order of `current_user` beside
+another collation and a number that doesn't fit in an `UPDATE` of no rows now fail. A stored query may keep the first two, and an export rewrites them.
+The first attempt checked that number while binding, and so failed `PREPARE`. It is now computed once more at each run, which was not timed.
+A slice and `ARRAY()` keep their elements' length, but not in a materialized view, since the raise would change its columns' types under its sinks.
