@@ -41,4 +41,8 @@ We expected the library with PostgreSQL's release to match it. But Joda-Time bui
 merged, so Amsterdam in 1930 would have become wrong. ICU4J is newer than PostgreSQL in Manitoba and Inuvik, and there we keep the newer law.
 
 Looked at again, `CET`, `MET`, `EET`, `WET`, `EST`, `MST` and `HST` have the very rules of the cities that PostgreSQL's data links them to. Only `EST5EDT`, `CST6CDT`,
-`MST7MDT` and `PST8PDT` don't, in either library, which suggests that IANA's later releases keep them apart. Linking them here would refill every view that reads a text as a time, at the upgrade, and was not done.
+`MST7MDT` and `PST8PDT` don't, in either library. For a while that stood as an open bug, and we meant to link them to their cities.
+
+That would have been the bug. IANA's notes for 2026d say that these four names follow the federal rules again, before October 1966. To be sure, we compiled 2026e with `zic`, and ran PostgreSQL 18.6 on those files.
+It then agreed with Freshet in the four names, Winnipeg, Inuvik and `CET`, on every tenth day from 1870 to 2040. So Freshet gives what PostgreSQL gives with the same release of the rules.
+The script `four-old-zone-names-differ-before-1970`, which asked for 2026c's answer, is replaced by a case of `ZoneDatabaseTest`.

@@ -7,6 +7,8 @@ import com.ibm.icu.util.TimeZone;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ZoneDatabaseTest {
@@ -17,6 +19,17 @@ class ZoneDatabaseTest {
                         .getRules()
                         .getOffset(Instant.parse("2027-01-15T12:00:00Z")))
                 .isEqualTo(ZoneOffset.ofHours(-7));
+    }
+
+    /** Since IANA's release 2026d they follow the federal rules, which had no daylight saving in 1950, and not a city's. */
+    @Test
+    void theFourOldAmericanNamesAreNoCities() {
+        assertThat(Stream.of("est5edt", "cst6cdt", "mst7mdt", "pst8pdt")
+                        .map(name ->
+                                Objects.requireNonNull(ZoneDatabase.find(name)).getRules())
+                        .map(rules -> rules.getOffset(Instant.parse("1950-07-01T12:00:00Z"))
+                                .getId()))
+                .containsExactly("-05:00", "-06:00", "-07:00", "-08:00");
     }
 
     @Test

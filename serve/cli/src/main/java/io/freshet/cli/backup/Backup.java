@@ -4,8 +4,10 @@ import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.CommandException;
 import io.freshet.cli.backup.BackupFolder.Manifest;
+import io.freshet.cli.cluster.ClusterFolder;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.cluster.NodeProcesses;
+import io.freshet.cli.machines.Steering;
 import io.freshet.cli.status.Admin;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.core.Frontier;
@@ -20,7 +22,6 @@ import io.freshet.source.Operation;
 import io.freshet.source.SourceWriter;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,17 +42,38 @@ public final class Backup {
 
     private Backup() {}
 
-    /** Writes the backup to a folder that doesn't exist yet, and reads it back. If that fails, no folder is left. */
+    /**
+     * Writes the backup to a folder that doesn't exist yet, and reads it back. If that fails, no folder is left. If it is interrupted,
+     * the same command begins it afresh.
+     */
     public static Summary take(LocalCluster cluster, Path to) throws IOException {
-        require(!Files.exists(to), to + " exists already");
+        BackupFolder named = new BackupFolder(to);
+        named.checkFree();
         try (Admin admin = new Admin(cluster.config())) {
             require(!admin.statuses().isEmpty(), "the cluster isn't running: start it, or copy its whole folder");
-            BackupFolder backup = BackupFolder.create(to);
-            try {
-                return write(cluster, admin, backup);
-            } catch (IOException | RuntimeException e) {
-                FileTrees.delete(backup.root());
-                throw e;
+            requireRestored(cluster);
+            try (UnfinishedMark mark = named.claim()) {
+                BackupFolder backup = new BackupFolder(to.toRealPath());
+                try {
+                    Summary summary = write(cluster, admin, backup);
+                    mark.finish();
+                    return summary;
+                } catch (IOException | RuntimeException e) {
+                    mark.clear();
+                    FileTrees.delete(backup.root());
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** An agent's folder has no mark of a restore that is under way, and its file may be older than the restore's end. */
+    private static void requireRestored(LocalCluster cluster) throws IOException {
+        if (ClusterFolder.awaitsGateways(cluster.config())) {
+            try (Steering steering = new Steering(cluster, _ -> {})) {
+                require(
+                        !ClusterFolder.awaitsGateways(steering.refresh()),
+                        "this cluster's restore has not finished, so a backup would lack part of it");
             }
         }
     }

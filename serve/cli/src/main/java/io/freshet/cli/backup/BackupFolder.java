@@ -8,11 +8,11 @@ import io.freshet.plan.TableDef;
 import io.freshet.runtime.real.Durably;
 import io.freshet.runtime.real.FileTrees;
 import java.io.IOException;
-import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Where things are in a backup. */
 record BackupFolder(Path root) {
@@ -37,15 +37,36 @@ record BackupFolder(Path root) {
                                 new Manifest(old.catalog.convert(List.of()).snapshot(), old.frontier, old.timeMicros)));
     }
 
-    /** Of two backups to one folder only one may have it, since the other would delete it when it fails. */
-    static BackupFolder create(Path path) throws IOException {
-        Durably.createFolder(path.toAbsolutePath().resolveSibling(""));
-        try {
-            Durably.syncWithName(Files.createDirectory(path, Durably.PRIVATE_FOLDER));
-        } catch (FileAlreadyExistsException e) {
-            throw new CommandException(path + " exists already");
+    /** Refuses a folder that is there, unless an interrupted backup has left it. */
+    void checkFree() {
+        if (Files.exists(root) && (!Files.exists(markFile()) || Files.exists(root.resolve(Checksums.FILE_NAME)))) {
+            throw taken();
         }
-        return new BackupFolder(path.toRealPath());
+    }
+
+    /** Makes the folder, or empties what an interrupted backup has left. Only one backup at a time has it. */
+    UnfinishedMark claim() throws IOException {
+        checkFree();
+        Durably.createFolder(root.toAbsolutePath().resolveSibling(""));
+        Durably.createFolder(root, Durably.PRIVATE_FOLDER);
+        UnfinishedMark mark = UnfinishedMark.claim(
+                markFile(), root + " exists already, and another backup is writing to it", this::taken);
+        try {
+            checkFree();
+            mark.clear();
+            return mark;
+        } catch (IOException | RuntimeException e) {
+            mark.close();
+            throw e;
+        }
+    }
+
+    private CommandException taken() {
+        return new CommandException(root + " exists already");
+    }
+
+    private Path markFile() {
+        return root.resolve("unfinished-backup");
     }
 
     Path configFile() {
@@ -69,8 +90,13 @@ record BackupFolder(Path root) {
         try (RecordFile<Manifest> file = new RecordFile<>(manifestFile(), Manifest.class)) {
             file.append(manifest);
         }
-        FileTrees.sync(root);
-        Checksums.write(root, nameOf(manifestFile()));
+        // Opening the mark would give up its lock.
+        try (Stream<Path> entries = Files.list(root)) {
+            for (Path entry : entries.filter(entry -> !entry.equals(markFile())).toList()) {
+                FileTrees.sync(entry);
+            }
+        }
+        Checksums.write(root, nameOf(manifestFile()), markFile());
     }
 
     String nameOf(Path file) {

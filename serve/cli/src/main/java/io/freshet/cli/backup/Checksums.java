@@ -34,10 +34,12 @@ record Checksums(Path backup, SequencedMap<String, String> hashes) {
     private static final Pattern LINE = Pattern.compile("(\\p{XDigit}{64}) {2}(.+)");
 
     /** One file is listed last, so that a list that has it has not been cut short. */
-    static void write(Path backup, String last) throws IOException {
+    static void write(Path backup, String last, Path unlisted) throws IOException {
         SequencedMap<String, String> hashes = new LinkedHashMap<>();
         for (Path file : FileTrees.files(backup)) {
-            hashes.put(backup.relativize(file).toString(), hashOf(file));
+            if (!file.equals(unlisted)) {
+                hashes.put(backup.relativize(file).toString(), hashOf(file));
+            }
         }
         hashes.putLast(last, hashes.get(last));
         String text = hashes.entrySet().stream()

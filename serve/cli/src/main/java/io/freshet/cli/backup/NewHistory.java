@@ -43,7 +43,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts a new cluster with the tables and views of a backup. Whatever was committed after the backup is not in it. */
@@ -120,11 +119,11 @@ public final class NewHistory {
         backup.verifyRows();
         try (UnfinishedMark mark = UnfinishedMark.claim(dir)) {
             ClusterFolder folder = ClusterFolder.create(dir);
-            clear(folder);
+            clear(folder, mark);
             try {
                 filling.fill(config);
             } catch (IOException | RuntimeException e) {
-                clear(folder);
+                clear(folder, mark);
                 FileTrees.delete(dir);
                 throw e;
             }
@@ -169,17 +168,11 @@ public final class NewHistory {
     }
 
     /** Stops and deletes all that an attempt has made, but for its mark. */
-    private static void clear(ClusterFolder folder) throws IOException {
+    private static void clear(ClusterFolder folder, UnfinishedMark mark) throws IOException {
         if (Files.exists(folder.configFile())) {
             LocalCluster.open(folder.root()).down();
         }
-        try (Stream<Path> entries = Files.list(folder.root())) {
-            for (Path entry : entries.toList()) {
-                if (!entry.equals(folder.unfinishedMark())) {
-                    FileTrees.delete(entry);
-                }
-            }
-        }
+        mark.clear();
     }
 
     /**

@@ -7,17 +7,19 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.cluster.ClusterFolder;
 import io.freshet.runtime.real.Durably;
+import io.freshet.runtime.real.FileTrees;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * One restore's right to delete all that is in a folder. The mark is locked while that runs. It gets its one byte once it has been
- * seen to be alone in the folder, so whatever is beside a mark that has the byte was made by a restore that did not finish.
+ * One restore's or backup's right to delete all that is in a folder. The mark is locked while that runs. It gets its one byte once it has been
+ * seen to be alone in the folder, so whatever is beside a mark that has the byte was made by a command that did not finish.
  */
 final class UnfinishedMark implements Closeable {
     private final Path file;
@@ -30,7 +32,7 @@ final class UnfinishedMark implements Closeable {
         this.channel = channel;
     }
 
-    /** Refuses at once a folder that can't be claimed. It changes nothing, and may not hold for long. */
+    /** Refuses at once a folder that a restore can't claim. It changes nothing, and may not hold for long. */
     static void checkFree(Path dir) throws IOException {
         Path file = new ClusterFolder(dir).unfinishedMark();
         if (Files.exists(dir) && !Files.exists(file) && !isAlone(file)) {
@@ -38,14 +40,25 @@ final class UnfinishedMark implements Closeable {
         }
     }
 
+    /** Claims a folder for a restore. */
     static UnfinishedMark claim(Path dir) throws IOException {
         checkFree(dir);
-        Path file = ClusterFolder.create(dir).unfinishedMark();
+        return claim(
+                ClusterFolder.create(dir).unfinishedMark(), "another restore is running in " + dir, () -> taken(dir));
+    }
+
+    /**
+     * Claims the folder that the mark is to be in.
+     *
+     * @param busy what to say if another command has the mark
+     * @param taken what to throw if the folder holds finished work
+     */
+    static UnfinishedMark claim(Path file, String busy, Supplier<CommandException> taken) throws IOException {
         FileChannel.open(file, CREATE, WRITE).close();
         Object identity = identityOf(file);
         UnfinishedMark mark = new UnfinishedMark(file, FileChannel.open(file, WRITE));
         try {
-            mark.take(dir, identity);
+            mark.take(identity, busy, taken);
             return mark;
         } catch (IOException | RuntimeException e) {
             mark.close();
@@ -53,22 +66,31 @@ final class UnfinishedMark implements Closeable {
         }
     }
 
-    private void take(Path dir, Object identity) throws IOException {
-        require(channel.tryLock() != null, "another restore is running in " + dir);
+    private void take(Object identity, String busy, Supplier<CommandException> taken) throws IOException {
+        require(channel.tryLock() != null, busy);
         // The restore that had the lock until now may have finished, and deleted the file that was opened.
         if (!Files.exists(file) || !identityOf(file).equals(identity)) {
-            throw taken(dir);
+            throw taken.get();
         }
         if (channel.size() == 0 && !isAlone(file)) {
             Durably.delete(file);
-            throw taken(dir);
+            throw taken.get();
         }
         channel.write(ByteBuffer.allocate(1), 0);
         channel.force(true);
         Durably.syncWithName(file.resolveSibling(""));
     }
 
-    /** The cluster may serve from now on. */
+    /** Deletes all that is beside the mark. */
+    void clear() throws IOException {
+        try (Stream<Path> entries = Files.list(file.resolveSibling(""))) {
+            for (Path entry : entries.filter(entry -> !entry.equals(file)).toList()) {
+                FileTrees.delete(entry);
+            }
+        }
+    }
+
+    /** What is in the folder stays from now on. */
     void finish() throws IOException {
         Durably.delete(file);
     }

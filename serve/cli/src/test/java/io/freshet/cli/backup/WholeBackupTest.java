@@ -46,12 +46,33 @@ class WholeBackupTest {
 
     @Test
     void twoBackupsNeverShareAFolder() throws IOException {
-        Path to = scratch.resolve("nightly/tuesday");
-        BackupFolder.create(to);
+        BackupFolder to = new BackupFolder(scratch.resolve("nightly/tuesday"));
+        try (UnfinishedMark first = to.claim()) {
+            config.save(to.configFile());
+            to.finish(manifest(1));
+            Object inode = Files.getAttribute(to.root().resolve("unfinished-backup"), "unix:ino");
+            assertThat(Files.readString(Path.of("/proc/locks"))).contains(":" + inode + " ");
 
-        assertThatThrownBy(() -> BackupFolder.create(to))
-                .isInstanceOf(CommandException.class)
-                .hasMessageEndingWith("exists already");
+            assertThatThrownBy(to::claim).isInstanceOf(CommandException.class).hasMessageEndingWith("exists already");
+            first.finish();
+        }
+
+        assertThatThrownBy(to::claim).isInstanceOf(CommandException.class).hasMessageEndingWith("exists already");
+        assertThat(to.configFile()).exists();
+    }
+
+    @Test
+    void anInterruptedBackupIsBegunAfresh() throws IOException {
+        BackupFolder to = new BackupFolder(scratch.resolve("tuesday"));
+        try (UnfinishedMark _ = to.claim()) {
+            config.save(to.configFile());
+        }
+
+        try (UnfinishedMark again = to.claim()) {
+            again.finish();
+        }
+
+        assertThat(to.root()).isEmptyDirectory();
     }
 
     @Test

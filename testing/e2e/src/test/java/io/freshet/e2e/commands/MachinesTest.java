@@ -181,6 +181,9 @@ class MachinesTest {
         for (int machine : List.of(1, 2)) {
             assertThat(Program.freshet("apply", "--dir", folder(machine)).failed())
                     .contains("has not finished");
+            assertThat(Program.freshet("backup", "--dir", folder(machine), "--to", backup.resolveSibling("of-a-part"))
+                            .failed())
+                    .contains("has not finished");
         }
         stopAgents();
     }
