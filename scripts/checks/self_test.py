@@ -5,6 +5,7 @@ import io
 import os
 import subprocess
 import tempfile
+import time
 import unittest
 from dataclasses import replace
 from pathlib import Path
@@ -14,6 +15,7 @@ import project
 from kinds import Kind, Pool
 from project import TESTKIT, TestClass
 from report import Report
+from supervisor import OwnTime
 
 GOOD = "@Test void a() {}"
 SAMPLES = {
@@ -30,6 +32,29 @@ SAMPLES = {
     "LeavesAnOrphan": """@Test void a() throws Exception {
         new ProcessBuilder("sh", "-c", "setsid sleep 600 & echo $! $TMPDIR").inheritIO().start().waitFor(); }""",
 }
+
+
+class OwnTimeTest(unittest.TestCase):
+    def start(self, *command: str) -> int:
+        process = self.enterContext(subprocess.Popen(["taskset", "-c", str(min(os.sched_getaffinity(0))), *command]))
+        self.addCleanup(process.kill)
+        return process.pid
+
+    def await_a_second(self, pid: int, counted) -> None:
+        clock = OwnTime(pid)
+        for _ in range(60):
+            clock.lap()
+            time.sleep(1)
+            if counted(clock.lap()):
+                return
+        self.fail("no second was counted so")
+
+    def test_a_process_that_sleeps_uses_up_its_time(self):
+        self.await_a_second(self.start("sleep", "600"), lambda seconds: seconds >= 1)
+
+    def test_one_that_spins_beside_others_uses_up_only_its_share(self):
+        spinning = [self.start("sh", "-c", "while :; do :; done") for _ in range(4)]
+        self.await_a_second(spinning[0], lambda seconds: 0 < seconds < 0.5)
 
 
 class RunnerTest(unittest.TestCase):
