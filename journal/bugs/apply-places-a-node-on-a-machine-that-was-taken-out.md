@@ -23,3 +23,10 @@ It found three more.
 | `machine-taken-out-of-an-upgraded-cluster-comes-back` | A copy that had never heard of any machines took an empty one for its own edit, and now spread that. | The raise logs the machines, and a restore writes them. A copy from before the raise that lists an empty machine can still bring it back. |
 | `old-copy-drops-a-machine-that-got-a-voter-again` | `replace --host` logs no machines. | A copy keeps any machine that has a voter of a source or of the controller. |
 | `interrupted-apply-adds-a-shard`, which 0.4.0 has too | A shard that was to leave still counted while any of its voters could stay. | It counts only if all can. `LayoutDriftTest.aShardThatStandsInForAnotherRaisesNoNumber`. |
+
+**What those fixes broke.** Another model testing the operator's tools found two regressions of them.
+
+| script in `promise/` | cause | fix |
+| --- | --- | --- |
+| `raise-from-an-agents-folder-undoes-the-layout` | The raise logged its own copy's machines, though under 0.4.0 no edit ever reached another copy. | The raise logs none. Until the first `apply`, an agent's copy counts as unedited, and takes what that logs. `LayoutDriftTest.anAgentsCopyLosesAnEmptyMachineAtTheFirstLayoutThatIsLogged`. |
+| `replaced-store-voter-lowers-the-number-of-shards` | A shard with a voter on a machine for workers counted as drained. | A node that has only moved still counts. `LayoutDriftTest.aVoterThatIsReplacedOntoAMachineForWorkersLowersNoNumber`. |

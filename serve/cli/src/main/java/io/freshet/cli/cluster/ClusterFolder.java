@@ -23,6 +23,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.Set;
 
 /**
@@ -177,12 +178,17 @@ public record ClusterFolder(Path root) {
      * stopped and set aside first, since only the file as it was still names them.
      */
     public ClusterConfig saveMembership(Membership membership) throws IOException {
+        return saveMembership(membership, LayoutDrift::follow);
+    }
+
+    /** The same, with what makes the new file of the old one. */
+    public ClusterConfig saveMembership(Membership membership, BiFunction<ClusterConfig, Membership, ClusterConfig> follow) throws IOException {
         try (FileChannel _ = lock()) {
             ClusterConfig file = ClusterConfig.load(configFile());
             if (!membership.isNewsTo(file.membership())) {
                 return file;
             }
-            ClusterConfig next = LayoutDrift.follow(file, file.membership().merge(membership));
+            ClusterConfig next = follow.apply(file, file.membership().merge(membership));
             List<String> left = file.nodes().stream()
                     .filter(node -> next.find(node.name())
                             .filter(heir -> heir.joined() == node.joined())

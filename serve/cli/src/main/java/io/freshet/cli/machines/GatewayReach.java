@@ -11,8 +11,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
-/** A gateway that is cut off never hears that it has left, so its sessions would keep advisory locks that the others grant again. */
+/** A gateway that is cut off never hears that it has left, so its sessions would keep revoked rights, and locks that the others grant again. */
 public final class GatewayReach {
     public static final String OPTION = "You vouch that a gateway which can't be reached has stopped.";
 
@@ -20,25 +21,36 @@ public final class GatewayReach {
 
     private GatewayReach() {}
 
-    /** Fails unless each gateway among these nodes is in touch with the controller, or runs from this folder, where it can be stopped. */
+    /**
+     * Fails unless each gateway among these nodes is in touch with the controller, or runs from this folder. One of those that is out of
+     * touch is stopped now, since the controller will take it out whether or not this command lasts.
+     */
     public static void require(List<String> leaving, LocalCluster cluster, Admin admin) {
+        Predicate<String> isHere = gateway -> Files.exists(cluster.folder().nodeFolder(gateway));
         List<String> unheard = new ArrayList<>(leaving);
         unheard.retainAll(admin.config().names(Role.GATEWAY));
-        unheard.removeIf(gateway -> Files.exists(cluster.folder().nodeFolder(gateway))
-                || !admin.config().isActive(gateway));
+        unheard.removeIf(gateway -> !admin.config().isActive(gateway));
+        List<String> ended = unheard.stream()
+                .filter(isHere.and(gateway -> cluster.processes().find(gateway).isEmpty()))
+                .toList();
         long asked = System.nanoTime();
-        boolean areInTouch = unheard.isEmpty()
-                || Poll.until(
-                        () -> {
-                            Map<String, Heard> roll = admin.rollInTouch();
-                            unheard.removeIf(gateway -> roll.containsKey(gateway)
-                                    && roll.get(gateway).atNanos() - asked > 0);
-                            return unheard.isEmpty();
-                        },
-                        PATIENCE);
+        if (!ended.containsAll(unheard)) {
+            Poll.until(
+                    () -> {
+                        Map<String, Heard> roll = admin.rollInTouch();
+                        unheard.removeIf(gateway -> roll.containsKey(gateway) && roll.get(gateway).atNanos() - asked > 0);
+                        return ended.containsAll(unheard);
+                    },
+                    PATIENCE);
+        }
+        List<String> elsewhere = unheard.stream().filter(isHere.negate()).toList();
         CommandException.require(
-                areInTouch,
-                String.join(", ", unheard) + " can't be reached, and its sessions may still hold advisory locks:"
+                elsewhere.isEmpty(),
+                String.join(", ", elsewhere) + " can't be reached, and its sessions may still hold advisory locks:"
                         + " make sure that it has stopped, and then drain or replace it with --stopped");
+        CommandException.require(
+                ended.containsAll(unheard) || !admin.rollInTouch().isEmpty(),
+                "the controller can't tell whether " + String.join(", ", unheard) + " is in touch: mend that first");
+        cluster.processes().kill(unheard);
     }
 }

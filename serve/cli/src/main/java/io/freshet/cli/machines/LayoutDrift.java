@@ -30,8 +30,10 @@ public final class LayoutDrift {
             return next;
         }
         List<Blueprint.Pool> machines = withNewMachines(withAppliedEdits(written.machines(), file, next), file, next);
-        NodeCounts before = NodeCounts.of(staying(file, written.machines()));
-        NodeCounts after = NodeCounts.of(staying(next, machines));
+        List<NodeSpec> stayed = staying(file, written.machines(), _ -> false);
+        NodeCounts before = NodeCounts.of(stayed);
+        // A node that was replaced onto a machine which this layout doesn't allow it is still wanted.
+        NodeCounts after = NodeCounts.of(staying(next, machines, node -> stayed.stream().anyMatch(old -> old.name().equals(node.name()) && !old.host().equals(node.host()))));
         return next.withLayout(new Blueprint(
                 machines,
                 written.sources(),
@@ -42,12 +44,12 @@ public final class LayoutDrift {
                 written.port()));
     }
 
-    /** The file's machines, if the cluster has logged none yet and no edit of them condemns a node. */
-    static Optional<List<Blueprint.Pool>> unloggedMachines(ClusterConfig file) {
-        return Optional.ofNullable(file.layout())
-                .map(Blueprint::machines)
-                .filter(machines -> file.appliedMachines() == null
-                        && staying(file, machines).equals(file.nodes()));
+    /**
+     * The same for an agent's copy. Until the first layout is logged, nothing tells a machine that another copy takes out from one that
+     * this one has added, so an agent's counts as unedited.
+     */
+    public static ClusterConfig followAsAgent(ClusterConfig file, Membership later) {
+        return follow(file.layout() != null && file.appliedMachines() == null ? file.withLayoutApplied() : file, later);
     }
 
     private static int follow(int written, int before, int after) {
@@ -112,11 +114,11 @@ public final class LayoutDrift {
     }
 
     /** The nodes that no edit of the machines has condemned. A shard leaves whole. */
-    private static List<NodeSpec> staying(ClusterConfig config, List<Blueprint.Pool> machines) {
+    private static List<NodeSpec> staying(ClusterConfig config, List<Blueprint.Pool> machines, Predicate<NodeSpec> isSpared) {
         Map<String, Host> hosts = byName(machines);
         Predicate<NodeSpec> isCondemned = node -> {
             Host host = hosts.get(node.host());
-            return host == null || !host.takes(node.role());
+            return (host == null || !host.takes(node.role())) && !isSpared.test(node);
         };
         Set<String> leavingShards = config.active(Role.STORE).stream()
                 .filter(isCondemned)

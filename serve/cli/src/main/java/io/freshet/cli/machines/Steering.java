@@ -180,12 +180,6 @@ public final class Steering implements AutoCloseable {
             progress.accept("Raising the cluster to version " + newest);
             commit(Membership.Change.raisingTo(newest));
         }
-        // Without them, no copy of the file could tell a machine that another takes out from one that it has added
-        // itself.
-        Optional<List<Blueprint.Pool>> machines = LayoutDrift.unloggedMachines(ClusterConfig.load(folder.configFile()));
-        if (machines.isPresent()) {
-            commit(Membership.Change.applying(machines.get(), List.of()));
-        }
         if (controller.refreshCatalog().join().views().isEmpty()) {
             // Gateways keep the plans of statements until the catalog changes, which no view will see to.
             controller

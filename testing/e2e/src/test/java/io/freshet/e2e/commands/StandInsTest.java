@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
 import java.util.List;
+import java.io.IOException;
+import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.status.Admin;
+import io.freshet.cli.machines.GatewayReach;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -44,6 +48,20 @@ class StandInsTest {
             cluster.kill("a-r1");
             assertLeavesOnlyAfter(
                     cluster, "a-r1", () -> cluster.freshet("fault", "heal").succeeded(), "drain", "a-r1");
+        }
+    }
+
+    @Test
+    void aGatewayThatIsCutOffIsStoppedBeforeItDrains() throws IOException {
+        try (TestCluster cluster = TestCluster.start(List.of("a"))) {
+            cluster.freshet("fault", "isolate", "gateway-2").succeeded();
+            LocalCluster local = LocalCluster.open(cluster.dir());
+            try (Admin admin = new Admin(local.config())) {
+                GatewayReach.require(List.of("gateway-1", "gateway-2"), local, admin);
+            }
+
+            assertThat(local.processes().find("gateway-1")).isPresent();
+            assertThat(local.processes().find("gateway-2")).isEmpty();
         }
     }
 
