@@ -26,6 +26,7 @@ public final class Allowance {
     private static final long OWN_BYTES = Math.min(SHARED_BYTES, 1L << 30);
 
     private static final long UNSHARED_BYTES = 4 << 20;
+    private static final String VALUES = "the values computed from one batch of rows";
     private static final AtomicLong TAKEN = new AtomicLong();
     private static final ThreadLocal<Allowance> OF_THREAD = ThreadLocal.withInitial(Allowance::new);
 
@@ -41,8 +42,12 @@ public final class Allowance {
 
         final SqlState state;
 
-        Exceeded(SqlState state) {
-            super(null, null, false, false);
+        Exceeded(SqlState state, String subject) {
+            super(
+                    "there is no room for " + subject + ": the limit is " + (OWN_BYTES >> 20) + " MB",
+                    null,
+                    false,
+                    false);
             this.state = state;
         }
     }
@@ -61,10 +66,7 @@ public final class Allowance {
         try {
             return work.get();
         } catch (Exceeded e) {
-            throw new SqlException(
-                    e.state,
-                    "there is no room for the values computed from one batch of rows: the limit is " + (OWN_BYTES >> 20)
-                            + " MB");
+            throw new SqlException(e.state, String.valueOf(e.getMessage()));
         } finally {
             own.active = nested;
             own.giveBack();
@@ -84,13 +86,18 @@ public final class Allowance {
     /** Fails unless there is room for this much more, for a moment. */
     public static void require(long bytes) {
         if (bytes >= BIG_BYTES) {
-            OF_THREAD.get().take(bytes);
+            OF_THREAD.get().take(bytes, VALUES);
         }
     }
 
     static void spend(long bytes) {
+        spend(bytes, VALUES);
+    }
+
+    /** Counts memory that the work keeps. A refusal says that there is no room for the subject. */
+    public static void spend(long bytes, String subject) {
         Allowance own = OF_THREAD.get();
-        own.take(bytes);
+        own.take(bytes, subject);
         own.spent += own.active ? bytes : 0;
     }
 
@@ -102,18 +109,18 @@ public final class Allowance {
         return ByteArrays.grow(buffer, needed, kept);
     }
 
-    private void take(long more) {
+    private void take(long more, String subject) {
         long wanted = spent + more;
         if (!active || wanted <= Math.max(taken, UNSHARED_BYTES)) {
             return;
         }
         if (wanted > OWN_BYTES) {
-            throw new Exceeded(SqlState.PROGRAM_LIMIT_EXCEEDED);
+            throw new Exceeded(SqlState.PROGRAM_LIMIT_EXCEEDED, subject);
         }
         long total = TAKEN.addAndGet(wanted - taken);
         taken = wanted;
         if (total > SHARED_BYTES) {
-            throw new Exceeded(SqlState.OUT_OF_MEMORY);
+            throw new Exceeded(SqlState.OUT_OF_MEMORY, subject);
         }
     }
 

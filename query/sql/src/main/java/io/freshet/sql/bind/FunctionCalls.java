@@ -170,6 +170,7 @@ final class FunctionCalls {
         if (written == null || !context.bindsAs(6)) {
             return parameter.defaultOrNull(context.environment.zone());
         }
+        context.inlining.countUseOf(function.header());
         InlinedQuery query = function.query();
         return context.within(
                 new BoundText(Wording.NONE),

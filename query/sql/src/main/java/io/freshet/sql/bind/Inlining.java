@@ -2,6 +2,8 @@ package io.freshet.sql.bind;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.core.row.Allowance;
+import io.freshet.core.row.Effort;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.InlinedDef;
 import io.freshet.plan.Premise;
@@ -26,6 +28,12 @@ final class Inlining {
 
     private static final int MOST_USES = 20_000;
 
+    /** What each use of a body takes, once that has been parsed. */
+    private static final int BYTES_PER_TOKEN = 60;
+
+    /** A plan that has counted memory is not kept for the next time, so ordinary ones must count none. */
+    private static final long FREE_BYTES = 4 << 20;
+
     /** The role that runs the statement. */
     final long caller;
 
@@ -45,9 +53,11 @@ final class Inlining {
 
     private final Map<String, Parser.Stored> parsed = new HashMap<>();
     private final Map<String, FunctionHeader> headers = new HashMap<>();
+    private final Map<String, Long> weights = new HashMap<>();
     private final Set<Long> open = new HashSet<>();
     private int depth;
     private int uses;
+    private long bytes;
 
     Inlining(long caller, boolean checksOwners) {
         this.caller = caller;
@@ -67,6 +77,7 @@ final class Inlining {
                     SqlState.STATEMENT_TOO_COMPLEX,
                     "views and functions are nested too deeply, or used too often, at " + name);
         }
+        countUseOf(sql);
         if (!open.add(id)) {
             throw new SqlException(SqlState.INVALID_OBJECT_DEFINITION, name + " would depend on itself");
         }
@@ -76,6 +87,17 @@ final class Inlining {
         } finally {
             depth -= stored.depth();
             open.remove(id);
+        }
+    }
+
+    /** A short statement can use a long body or default many times. */
+    void countUseOf(String sql) {
+        long weight = weights.computeIfAbsent(
+                sql, _ -> (long) BYTES_PER_TOKEN * Parser.countTokens(sql) + sql.length());
+        bytes += weight;
+        if (bytes > FREE_BYTES) {
+            Effort.spend(weight);
+            Allowance.spend(weight, "all the uses of plain views and functions");
         }
     }
 
