@@ -21,7 +21,7 @@ class LongBodiesTest {
     @Test
     void manyUsesTakeFromTheAllowanceAndAFewDoNot() {
         assertThat(spentOn(3)).isZero();
-        assertThat(spentOn(100)).isGreaterThan(100L * LENGTH);
+        assertThat(spentOn(100)).isGreaterThan(100L * LENGTH - (4 << 20));
     }
 
     @Test

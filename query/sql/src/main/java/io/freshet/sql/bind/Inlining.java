@@ -92,8 +92,8 @@ final class Inlining {
 
     /** A short statement can use a long body or default many times. */
     void countUseOf(String sql) {
-        long weight = weights.computeIfAbsent(
-                sql, _ -> (long) BYTES_PER_TOKEN * Parser.countTokens(sql) + sql.length());
+        long weight =
+                weights.computeIfAbsent(sql, _ -> (long) BYTES_PER_TOKEN * Parser.countTokens(sql) + sql.length());
         bytes += weight;
         if (bytes > FREE_BYTES) {
             Effort.spend(weight);

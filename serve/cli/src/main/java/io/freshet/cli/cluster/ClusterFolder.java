@@ -23,8 +23,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiFunction;
 import java.util.Set;
+import java.util.function.BiFunction;
 
 /**
  * Where things are in a cluster's folder.
@@ -182,7 +182,8 @@ public record ClusterFolder(Path root) {
     }
 
     /** The same, with what makes the new file of the old one. */
-    public ClusterConfig saveMembership(Membership membership, BiFunction<ClusterConfig, Membership, ClusterConfig> follow) throws IOException {
+    public ClusterConfig saveMembership(
+            Membership membership, BiFunction<ClusterConfig, Membership, ClusterConfig> follow) throws IOException {
         try (FileChannel _ = lock()) {
             ClusterConfig file = ClusterConfig.load(configFile());
             if (!membership.isNewsTo(file.membership())) {

@@ -38,7 +38,8 @@ public final class GatewayReach {
             Poll.until(
                     () -> {
                         Map<String, Heard> roll = admin.rollInTouch();
-                        unheard.removeIf(gateway -> roll.containsKey(gateway) && roll.get(gateway).atNanos() - asked > 0);
+                        unheard.removeIf(gateway ->
+                                roll.containsKey(gateway) && roll.get(gateway).atNanos() - asked > 0);
                         return ended.containsAll(unheard);
                     },
                     PATIENCE);

@@ -9,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -33,7 +32,12 @@ public final class LayoutDrift {
         List<NodeSpec> stayed = staying(file, written.machines(), _ -> false);
         NodeCounts before = NodeCounts.of(stayed);
         // A node that was replaced onto a machine which this layout doesn't allow it is still wanted.
-        NodeCounts after = NodeCounts.of(staying(next, machines, node -> stayed.stream().anyMatch(old -> old.name().equals(node.name()) && !old.host().equals(node.host()))));
+        NodeCounts after = NodeCounts.of(staying(
+                next,
+                machines,
+                node -> stayed.stream()
+                        .anyMatch(old ->
+                                old.name().equals(node.name()) && !old.host().equals(node.host()))));
         return next.withLayout(new Blueprint(
                 machines,
                 written.sources(),
@@ -114,7 +118,8 @@ public final class LayoutDrift {
     }
 
     /** The nodes that no edit of the machines has condemned. A shard leaves whole. */
-    private static List<NodeSpec> staying(ClusterConfig config, List<Blueprint.Pool> machines, Predicate<NodeSpec> isSpared) {
+    private static List<NodeSpec> staying(
+            ClusterConfig config, List<Blueprint.Pool> machines, Predicate<NodeSpec> isSpared) {
         Map<String, Host> hosts = byName(machines);
         Predicate<NodeSpec> isCondemned = node -> {
             Host host = hosts.get(node.host());

@@ -107,19 +107,25 @@ class LayoutDriftTest {
 
     @Test
     void aVoterThatIsReplacedOntoAMachineForWorkersLowersNoNumber() {
-        List<Blueprint.Pool> machines = List.of(new Blueprint.Pool("m1", List.of(), List.of()), new Blueprint.Pool("m2", List.of(), List.of(Role.WORKER)));
+        List<Blueprint.Pool> machines = List.of(
+                new Blueprint.Pool("m1", List.of(), List.of()),
+                new Blueprint.Pool("m2", List.of(), List.of(Role.WORKER)));
         Blueprint wanted = new Blueprint(machines, List.of("a"), 2, 2, 2, 2, 6543);
         ClusterConfig file = ClusterConfig.of(Placer.found(wanted, List.of())).withLayout(wanted);
-        Membership moved = file.membership().apply(Membership.Change.joining(List.of(file.node("store-1-1").at("m2", 7000))));
+        Membership moved = file.membership()
+                .apply(Membership.Change.joining(List.of(file.node("store-1-1").at("m2", 7000))));
 
         assertThat(LayoutDrift.follow(file, moved).layout()).isEqualTo(wanted);
     }
 
     @Test
     void anAgentsCopyLosesAnEmptyMachineAtTheFirstLayoutThatIsLogged() {
-        Membership applied = first.membership().apply(Membership.Change.applying(first.layout().machines(), List.of()));
+        Membership applied = first.membership()
+                .apply(Membership.Change.applying(first.layout().machines(), List.of()));
 
-        assertThat(LayoutDrift.followAsAgent(first.withLayout(layout("m[1-4]", 2, 3)), applied).layout()).isEqualTo(first.layout());
+        assertThat(LayoutDrift.followAsAgent(first.withLayout(layout("m[1-4]", 2, 3)), applied)
+                        .layout())
+                .isEqualTo(first.layout());
     }
 
     @Test

@@ -3,13 +3,13 @@ package io.freshet.e2e.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.machines.GatewayReach;
+import io.freshet.cli.status.Admin;
 import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
-import java.util.List;
 import java.io.IOException;
-import io.freshet.cli.cluster.LocalCluster;
-import io.freshet.cli.status.Admin;
-import io.freshet.cli.machines.GatewayReach;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
