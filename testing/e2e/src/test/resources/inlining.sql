@@ -164,4 +164,8 @@ SELECT id < 5 OR id IN (SELECT u.id FROM zeroed u JOIN zeroed v ON v.id = 2 / u.
 SELECT id, generate_series(1, 2 / n) FROM zeroed ORDER BY id LIMIT 2 OFFSET 1
 SELECT id, generate_series(1, generate_series(1, 2 / n)) FROM zeroed ORDER BY id LIMIT 5
 SELECT id, (SELECT count(*) FROM zeroed u WHERE u.id / z.n > 0) FROM zeroed z ORDER BY id LIMIT 2
+PREPARE doubling (int, int) AS WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n * 2 FROM r) SELECT sum(n) FROM (SELECT n FROM r LIMIT $1 OFFSET $2) q
+EXECUTE doubling (5, 2)
+EXECUTE doubling (3, NULL)
+EXECUTE doubling (NULL, 1)
 DROP SCHEMA i CASCADE; DROP TABLE orders.i_t

@@ -1,6 +1,8 @@
 package io.freshet.plan;
 
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
+import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.SqlType;
 import java.util.ArrayList;
@@ -48,7 +50,8 @@ public sealed interface Plan {
             case TopK t -> new TopK(rewrite.apply(t.input), t.partition, t.order, t.offset, t.limit, t.numbered);
             case Window w -> new Window(rewrite.apply(w.input), w.partition, w.order, w.calls);
             case Expand e -> new Expand(rewrite.apply(e.input), e.arrays);
-            case Recursive r -> new Recursive(rewrite.apply(r.base), rewrite.apply(r.step), r.distinct, r.rounds);
+            case Recursive r ->
+                new Recursive(rewrite.apply(r.base), rewrite.apply(r.step), r.distinct, r.rounds, r.wanted);
         };
     }
 
@@ -77,6 +80,8 @@ public sealed interface Plan {
                                 .map(call -> call.mapExpressions(rewrite))
                                 .toList());
             case Expand e -> new Expand(e.input, all.apply(e.arrays));
+            case Recursive r ->
+                new Recursive(r.base, r.step, r.distinct, r.rounds, r.wanted == null ? null : rewrite.apply(r.wanted));
             case Plan other -> other;
         };
     }
@@ -293,14 +298,30 @@ public sealed interface Plan {
      *
      * @param rounds null in plans of release 0.1.0. Otherwise the recursion stops after so many rounds, and its rows have
      *     two columns more than the step's: the last of the base row that they stem from, and the first round that gave them.
+     * @param wanted null unless a statement's parameters say after how many rounds it may stop
      */
     @Tag(13)
     record Recursive(
             Plan base,
             Plan step,
             boolean distinct,
-            @Nullable Long rounds) implements Plan {
+            @Nullable Long rounds,
+            @Since(6) @Nullable Expr wanted) implements Plan {
         public static final long ALL_ROUNDS = Long.MAX_VALUE;
+
+        public Recursive(Plan base, Plan step, boolean distinct, @Nullable Long rounds) {
+            this(base, step, distinct, rounds, null);
+        }
+
+        /** The same, stopped after this many rounds. That reads no column, and is NULL for no end. */
+        public Recursive stoppedAfter(Expr count) {
+            if (!(count instanceof Expr.Literal known)) {
+                return new Recursive(base, step, distinct, rounds, count);
+            }
+            return rounds != null && known.value() instanceof Datum.Word(long most)
+                    ? new Recursive(base, step, distinct, Math.min(most, rounds))
+                    : this;
+        }
 
         @Override
         public List<SqlType> types() {

@@ -40,7 +40,8 @@ final class Recursion {
     /** @param lowering must lower {@link #scan} to the feedback of this number */
     Node lower(int loop, Function<Plan, Node> lowering) {
         int width = plan.base().types().size();
-        Long rounds = plan.rounds();
+        Expr wanted = plan.wanted();
+        Long rounds = (wanted == null ? plan : plan.stoppedAfter(wanted)).rounds();
         Node base = lowering.apply(plan.base());
         Plan whole = carry(
                 scan,

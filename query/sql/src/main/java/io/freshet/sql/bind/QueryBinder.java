@@ -8,6 +8,7 @@ import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.eval.Evaluator;
 import io.freshet.expr.resolve.CastContext;
 import io.freshet.expr.resolve.Resolver;
 import io.freshet.plan.JoinKind;
@@ -57,11 +58,16 @@ final class QueryBinder {
         }
         Expr offset = count(query.offset(), "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE, scope);
         Expr limit = count(query.limit(), "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE, scope);
-        Rel rel = new Selection(body.rel(), body.fields(), body.order(), offset, limit)
-                .end()
-                .filter(_ -> query.order().isEmpty())
-                .map(rows -> Recursion.stoppedAfter(rows, body.rel(), body.order()))
-                .orElse(body.rel());
+        Expr end = Evaluator.fold(
+                resolver.operator("+", limit, new Expr.Coalesce(List.of(offset, Exprs.int8(0)), SqlType.INT8)));
+        boolean isKnownAtTheStart = end instanceof Expr.Literal
+                || (!Exprs.isConstant(end)
+                        && context.hasSession()
+                        && context.bindsAs(6)
+                        && Exprs.columns(end).isEmpty());
+        Rel rel = query.order().isEmpty() && isKnownAtTheStart
+                ? Recursion.stoppedAfter(end, body.rel(), body.order())
+                : body.rel();
         Selection cut = new Selection(rel, body.fields(), body.order(), offset, limit);
         return query.withTies() ? cut.withTies(query.order().size(), context) : late.cut(cut);
     }

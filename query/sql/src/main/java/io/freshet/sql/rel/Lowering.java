@@ -56,7 +56,9 @@ final class Lowering {
                         Lists.map(window.calls(), call -> call.mapExpressions(this::place)));
             case Step.Expand(Rel input, List<Expr> arrays) ->
                 new Plan.Expand(lower(input), Lists.map(arrays, this::placeArray));
-            case Step.Recursive r -> new Plan.Recursive(lower(r.base()), lower(r.step()), r.distinct(), r.rounds());
+            case Step.Recursive r ->
+                new Plan.Recursive(lower(r.base()), lower(r.step()), r.distinct(), Plan.Recursive.ALL_ROUNDS)
+                        .stoppedAfter(r.rounds());
         };
     }
 

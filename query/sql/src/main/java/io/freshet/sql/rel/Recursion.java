@@ -2,6 +2,7 @@ package io.freshet.sql.rel;
 
 import io.freshet.core.SqlException;
 import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.JoinKind;
 import io.freshet.plan.Plan;
@@ -19,7 +20,7 @@ public final class Recursion {
             throw SqlException.unsupported("this correlated subquery in the recursive term of WITH RECURSIVE");
         }
         return Rel.of(
-                new Step.Recursive(base, step, distinct, Plan.Recursive.ALL_ROUNDS),
+                new Step.Recursive(base, step, distinct, Exprs.nullOf(SqlType.INT8)),
                 Lists.append(ids.freshFor(base.columns()), ids.fresh(SqlType.INT8)));
     }
 
@@ -55,7 +56,7 @@ public final class Recursion {
      * The tree, with a recursion under its projections stopped once it has given this many rows. Each round gives one at
      * least, so a LIMIT ends a recursion that has no end of its own.
      */
-    public static Rel stoppedAfter(long rows, Rel rel, List<Sort> order) {
+    public static Rel stoppedAfter(Expr rows, Rel rel, List<Sort> order) {
         return switch (rel.step()) {
             case Step.Project(Rel input, List<Expr> values) -> {
                 List<Sort> below = Lists.map(
@@ -67,7 +68,7 @@ public final class Recursion {
             }
             case Step.Recursive r
             when order.equals(order(rel)) ->
-                Rel.of(new Step.Recursive(r.base(), r.step(), r.distinct(), Math.min(rows, r.rounds())), rel.columns());
+                Rel.of(new Step.Recursive(r.base(), r.step(), r.distinct(), rows), rel.columns());
             case Step.Leaf(Plan plan)
             when order.stream().map(Sort::value).allMatch(rel.columns()::contains) -> {
                 Plan stopped = stoppedAfter(
@@ -81,7 +82,7 @@ public final class Recursion {
     }
 
     /** The same within a plain view. */
-    private static Plan stoppedAfter(long rows, Plan plan, List<SortKey> order) {
+    private static Plan stoppedAfter(Expr rows, Plan plan, List<SortKey> order) {
         int width = plan.types().size();
         return switch (plan) {
             case Plan.TopK top when top.isFence() -> top.mapInputs(input -> stoppedAfter(rows, input, order));
@@ -98,11 +99,11 @@ public final class Recursion {
                                                 key.descending(),
                                                 key.nullsFirst()))),
                         outputs);
-            case Plan.Recursive(Plan base, Plan step, boolean distinct, Long rounds)
-            when rounds != null
+            case Plan.Recursive recursion
+            when recursion.rounds() != null
                     && order.equals(
                             List.of(new SortKey(width - 1, false, false), new SortKey(width - 2, false, false))) ->
-                new Plan.Recursive(base, step, distinct, Math.min(rows, rounds));
+                recursion.stoppedAfter(rows);
             default -> plan;
         };
     }

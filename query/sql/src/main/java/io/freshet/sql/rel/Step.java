@@ -39,7 +39,7 @@ sealed interface Step {
 
     record Expand(Rel input, List<Expr> arrays) implements Step {}
 
-    record Recursive(Rel base, Rel step, boolean distinct, long rounds) implements Step {}
+    record Recursive(Rel base, Rel step, boolean distinct, Expr rounds) implements Step {}
 
     default List<Rel> inputs() {
         return switch (this) {
