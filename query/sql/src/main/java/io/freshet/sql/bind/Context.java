@@ -19,6 +19,7 @@ import io.freshet.sql.bound.Effect;
 import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.Lookups;
 import io.freshet.sql.bound.Prepared;
+import io.freshet.sql.bound.ResultOrigin;
 import io.freshet.sql.bound.SessionCall;
 import io.freshet.sql.rel.ColumnIds;
 import io.freshet.sql.rel.Lists;
@@ -65,6 +66,11 @@ final class Context {
 
     /** The OID of each system relation that the statement reads, by the scan's first column. */
     final Map<Expr, Long> tableOids = new HashMap<>();
+
+    /** Those of the columns of the tables and views that the statement itself names. */
+    final Map<Expr, ResultOrigin> origins = new HashMap<>();
+
+    List<ResultOrigin> resultOrigins = List.of();
 
     final WholeRows rows = new WholeRows();
     final Effects effects = new Effects();
@@ -337,7 +343,8 @@ final class Context {
                 resolver.parameterTypes(),
                 statement instanceof Bound.Define ? List.of() : sessionCalls(),
                 afterFirstRow,
-                lookups());
+                lookups(),
+                statement instanceof Bound.Select ? resultOrigins : List.of());
     }
 
     List<SessionCall> sessionCalls() {

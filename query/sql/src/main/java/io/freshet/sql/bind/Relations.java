@@ -19,6 +19,7 @@ import io.freshet.plan.access.Need;
 import io.freshet.plan.access.Privilege;
 import io.freshet.sql.ast.Name;
 import io.freshet.sql.bound.Effect;
+import io.freshet.sql.bound.ResultOrigin;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Rel;
 import java.util.HashSet;
@@ -84,7 +85,12 @@ final class Relations {
                 context.text.mention(name, use, full, found.kind() == ObjectKind.VIEW ? found.id() : null);
                 // The plan may turn out not to scan it, and may be kept for other roles.
                 context.needs.add(new Need(Privilege.SELECT, found.id()));
-                return scan(permitted(found), only);
+                Input rows = scan(permitted(found), only);
+                long oid = context.environment.system().oidOf(catalog, found.id());
+                for (int place = 0; place < rows.rel().columns().size(); place++) {
+                    context.origins.put(rows.rel().columns().get(place), new ResultOrigin(oid, place + 1));
+                }
+                return rows;
             }
         }
         if (PostgresCatalog.hasRelation(Objects.requireNonNullElse(name.schema(), SYSTEM_SCHEMA), name.name())) {

@@ -33,6 +33,7 @@ import io.freshet.sql.ast.TypeName;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.Prepared;
+import io.freshet.sql.bound.ResultOrigin;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Sort;
 import java.util.ArrayList;
@@ -136,6 +137,8 @@ public final class StatementBinder {
             plan = FilteredScan.of(plan).map(FilteredScan::toPlan).orElse(plan);
         }
         List<ColumnDef> columns = Lists.map(selection.fields(), Field::toColumn);
+        context.resultOrigins =
+                Lists.map(selection.values(), value -> context.origins.getOrDefault(value, ResultOrigin.NONE));
         return new Bound.Select(columns, plan, order, selection.offset(), selection.limit());
     }
 

@@ -14,4 +14,5 @@ public record Prepared(
         List<SqlType> parameterTypes,
         List<SessionCall> sessionCalls,
         Computed afterFirstRow,
-        Lookups lookups) {}
+        Lookups lookups,
+        List<ResultOrigin> origins) {}

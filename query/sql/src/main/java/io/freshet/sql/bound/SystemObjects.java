@@ -1,6 +1,7 @@
 package io.freshet.sql.bound;
 
 import io.freshet.expr.SqlType;
+import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +22,11 @@ public interface SystemObjects {
     /** The OID under which {@code pg_class} lists a relation, if it does. */
     default OptionalLong oidOf(String schema, String name) {
         return OptionalLong.empty();
+    }
+
+    /** The same for a table or view of the catalog's, or 0 if there is no such list. */
+    default long oidOf(Catalog catalog, long relation) {
+        return 0;
     }
 
     /** A function for FROM, such as {@code freshet.changes}. It is read by a {@code Plan.SystemScan}. */

@@ -11,10 +11,12 @@ import io.freshet.plan.ViewDef;
 import io.freshet.plan.access.RoleDef;
 import io.freshet.plan.access.Roles;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a catalog's objects their OIDs. Each comes from the object's id, so it is the same on every gateway and outlasts renaming and
@@ -30,6 +32,10 @@ public final class Oids {
     private static final long FIRST = 1 << 15;
 
     private static final long SLOTS = ((1L << 30) - FIRST) / 2;
+
+    private record Kept(WeakReference<Catalog> catalog, Oids oids) {}
+
+    private static volatile @Nullable Kept last;
 
     /** Only those that have had to move. */
     private final Map<Long, Long> moved = new HashMap<>();
@@ -57,6 +63,17 @@ public final class Oids {
                         moved.put(id, oid);
                     }
                 });
+    }
+
+    /** Takes time in proportion to the catalog, unless that is the one that was last asked about. */
+    @SuppressWarnings("ReferenceEquality") // Two transactions' uncommitted catalogs may have the same version.
+    public static long of(Catalog catalog, long id) {
+        Kept kept = last;
+        if (kept == null || kept.catalog.get() != catalog) {
+            kept = new Kept(new WeakReference<>(catalog), new Oids(catalog));
+            last = kept;
+        }
+        return kept.oids.of(id);
     }
 
     /** Stands for a column's default and its NOT NULL constraint. */

@@ -181,10 +181,10 @@ final class ExtendedProtocol {
             List<ColumnDef> columns = describable(statement);
             Backend.parameterDescription(
                     session.output.buffer(), statement.shape().parameters());
-            return describeRows(columns, Formats.TEXT);
+            return describeRows(statement, columns, Formats.TEXT);
         }
         Portal portal = session.portals.get(message.name(), "portal");
-        return describeRows(describable(portal.statement), portal.formats);
+        return describeRows(portal.statement, describable(portal.statement), portal.formats);
     }
 
     /** A block that has failed describes only what gives no rows. */
@@ -196,11 +196,13 @@ final class ExtendedProtocol {
         return columns;
     }
 
-    private CompletableFuture<Done> describeRows(@Nullable List<ColumnDef> columns, Formats formats) {
+    private CompletableFuture<Done> describeRows(
+            PreparedStatement statement, @Nullable List<ColumnDef> columns, Formats formats) {
         if (columns == null) {
             return signal(Signal.NO_DATA);
         }
-        Backend.rowDescription(session.output.buffer(), columns, formats);
+        Backend.rowDescription(
+                session.output.buffer(), columns, statement.shape().origins(), formats);
         return Futures.done();
     }
 

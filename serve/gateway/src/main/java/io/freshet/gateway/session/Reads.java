@@ -66,12 +66,13 @@ final class Reads {
         Bindings bindings = execution.bindings();
         if (statement instanceof Bound.Subscribe subscribe) {
             return subscribe(job, planned, subscribe, bindings)
-                    .thenApply(feed -> result(statement, execution.rowsOf(new FeedRows(feed)), null));
+                    .thenApply(feed -> result(statement, planned, execution.rowsOf(new FeedRows(feed)), null));
         }
         // A statement that may set the zone itself has been planned for that.
         if (planned.prepared().sessionCalls().stream()
                 .anyMatch(call -> call.name().equals(SystemFunctions.SET_CONFIG))) {
-            return select(job, planned, bindings).thenApply(rows -> result(statement, execution.rowsOf(rows), null));
+            return select(job, planned, bindings)
+                    .thenApply(rows -> result(statement, planned, execution.rowsOf(rows), null));
         }
         OpenQuery query = planned.prepared().statement() instanceof Bound.DeclareCursor
                 ? OpenQuery.ofCursor(planned)
@@ -80,12 +81,21 @@ final class Reads {
                         ? select(job, planned, bindings)
                         : job.offload(query::toRun).thenCompose(wider -> select(job, wider, bindings)))
                 .thenApply(rows -> result(
-                        statement, execution.rowsOf(rows), new ZonedRows(text, query, bindings, session.settings)));
+                        statement,
+                        planned,
+                        execution.rowsOf(rows),
+                        new ZonedRows(text, query, bindings, session.settings)));
     }
 
-    private static Result.Rows result(Bound.Rows statement, RowSource rows, @Nullable ZonedRows zoned) {
+    private static Result.Rows result(
+            Bound.Rows statement, Planned planned, RowSource rows, @Nullable ZonedRows zoned) {
         return new Result.Rows(
-                statement.columns(), Formats.TEXT, new RowCursor(rows), count -> "SELECT " + count, zoned);
+                statement.columns(),
+                Formats.TEXT,
+                new RowCursor(rows),
+                count -> "SELECT " + count,
+                zoned,
+                planned.shape().origins());
     }
 
     CompletableFuture<RowSource> select(Job job, Planned planned, Bindings bindings) {

@@ -6,6 +6,7 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.rows.RowCursor;
 import io.freshet.gateway.wire.Formats;
 import io.freshet.plan.ColumnDef;
+import io.freshet.sql.bound.ResultOrigin;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
@@ -32,10 +33,11 @@ sealed interface Result {
             Formats formats,
             RowCursor cursor,
             LongFunction<String> tag,
-            @Nullable ZonedRows zoned)
+            @Nullable ZonedRows zoned,
+            List<ResultOrigin> origins)
             implements Result {
         Rows(List<ColumnDef> columns, Formats formats, RowCursor cursor, LongFunction<String> tag) {
-            this(columns, formats, cursor, tag, null);
+            this(columns, formats, cursor, tag, null, List.of());
         }
 
         /** Call it whenever other statements may have run since the last rows were taken. */

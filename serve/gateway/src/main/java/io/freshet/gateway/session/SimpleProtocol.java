@@ -152,7 +152,7 @@ final class SimpleProtocol {
                     if (!(result instanceof Result.Rows rows)) {
                         return runner.complete(job, result, invocation.last());
                     }
-                    Backend.rowDescription(session.output.buffer(), rows.columns(), rows.formats());
+                    Backend.rowDescription(session.output.buffer(), rows.columns(), rows.origins(), rows.formats());
                     return Futures.andFinally(
                             runner.send(job, rows, rows.formats(), RowCursor.ALL, invocation.last()),
                             rows.cursor()::close);

@@ -51,7 +51,7 @@ public record Planned(
                 zone,
                 literalZone,
                 prepared,
-                new Shape(prepared.parameterTypes(), columns(prepared.statement())),
+                new Shape(prepared.parameterTypes(), columns(prepared.statement()), prepared.origins()),
                 prepared.statement() instanceof Bound.ModifyEach modify
                         ? CompiledQuery.feeding(modify.write(), modify.rows(), catalog, stored)
                         : select == null ? null : new CompiledQuery(select, catalog, stored),
@@ -89,7 +89,8 @@ public record Planned(
                         prepared.parameterTypes(),
                         calls,
                         prepared.afterFirstRow(),
-                        prepared.lookups()),
+                        prepared.lookups(),
+                        prepared.origins()),
                 shape,
                 select == null ? compiled : query().of(select),
                 needs);

@@ -3,6 +3,7 @@ package io.freshet.gateway.statement;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
 import io.freshet.plan.ColumnDef;
+import io.freshet.sql.bound.ResultOrigin;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -12,9 +13,14 @@ import org.jspecify.annotations.Nullable;
  * What a client is told of a statement.
  *
  * @param columns null if it gives no rows
+ * @param origins one for each column, or none
  */
-public record Shape(List<SqlType> parameters, @Nullable List<ColumnDef> columns) {
+public record Shape(List<SqlType> parameters, @Nullable List<ColumnDef> columns, List<ResultOrigin> origins) {
     public static final Shape NOTHING = new Shape(List.of(), null);
+
+    public Shape(List<SqlType> parameters, @Nullable List<ColumnDef> columns) {
+        this(parameters, columns, List.of());
+    }
 
     /** Whether a client that was promised these columns can't tell this shape's from them. */
     public boolean gives(List<ColumnDef> promised) {
@@ -71,7 +77,8 @@ public record Shape(List<SqlType> parameters, @Nullable List<ColumnDef> columns)
                                         ? later.parameters.get(i)
                                         : parameters.get(i))
                                 .toList(),
-                        columns);
+                        columns,
+                        origins);
     }
 
     /** A client knows an enum by its OID, whatever its labels are. */

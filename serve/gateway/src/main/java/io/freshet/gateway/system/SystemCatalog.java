@@ -8,6 +8,7 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.catalog.CatalogFunctions;
 import io.freshet.gateway.catalog.Image;
 import io.freshet.gateway.catalog.Listings;
+import io.freshet.gateway.catalog.Oids;
 import io.freshet.gateway.catalog.SystemTables;
 import io.freshet.gateway.query.SystemRows;
 import io.freshet.gateway.rows.RowSource;
@@ -75,6 +76,11 @@ public final class SystemCatalog implements SystemObjects {
                 .or(() -> PostgresCatalog.hasRelation(schema, name)
                         ? SystemTables.columnsOf(schema, name)
                         : Optional.empty());
+    }
+
+    @Override
+    public long oidOf(Catalog catalog, long relation) {
+        return Oids.of(catalog, relation);
     }
 
     @Override

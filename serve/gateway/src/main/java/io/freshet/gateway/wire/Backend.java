@@ -6,6 +6,7 @@ import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.ColumnDef;
+import io.freshet.sql.bound.ResultOrigin;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.util.List;
@@ -125,14 +126,15 @@ public final class Backend {
         end(out, start);
     }
 
-    public static void rowDescription(ByteBuf out, List<ColumnDef> columns, Formats formats) {
+    public static void rowDescription(
+            ByteBuf out, List<ColumnDef> columns, List<ResultOrigin> origins, Formats formats) {
         int start = begin(out, 'T');
         out.writeShort(columns.size());
         for (int i = 0; i < columns.size(); i++) {
             SqlType type = columns.get(i).type();
             string(out, columns.get(i).name());
-            // Zeros say that the column is not known to be any table's.
-            out.writeInt(0).writeShort(0);
+            ResultOrigin origin = i < origins.size() ? origins.get(i) : ResultOrigin.NONE;
+            out.writeInt((int) origin.relation()).writeShort(origin.number());
             out.writeInt(type.oid()).writeShort(type.kind().length()).writeInt(type.modifier());
             out.writeShort(formats.binary(i) ? 1 : 0);
         }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +42,23 @@ class DefinitionsTest {
             }
         }
         assertThat(differences).isEmpty();
+    }
+
+    @Test
+    void aDriverLearnsWhichColumnAResultShows() throws SQLException {
+        try (Client client = Client.of(1)) {
+            client.run(
+                    "CREATE TABLE orders.shown (gone int, id serial PRIMARY KEY)",
+                    "ALTER TABLE orders.shown DROP gone");
+            ResultSetMetaData about = client.jdbc()
+                    .createStatement()
+                    .executeQuery("SELECT id + 1, id FROM orders.shown")
+                    .getMetaData();
+
+            assertThat(List.of(about.getTableName(1), about.getTableName(2))).containsExactly("", "shown");
+            assertThat(about.isAutoIncrement(2)).isTrue();
+            client.run("DROP TABLE orders.shown");
+        }
     }
 
     @Test
