@@ -19,4 +19,4 @@ The mark is in the log, so a new leader carries on, and a name that has passed n
 **Cost.** One more change of the catalog for each such statement, for which the name's readers wait. It was not timed. While a gateway and a whole shard are both out of the controller's reach, the statement gives `40003` after 5 s, and reads of that name `57P03`.
 So do reads on a gateway that loses the controller between the two changes.
 
-**Left**, by reading. A gateway that had heard may restart with an older saved catalog, while it and a shard that never heard are cut off. It then shows the old view to the first user, the only one that it lets in.
+A gateway that had heard may restart with an older saved catalog, so it [reads no view](bugs/restarted-gateway-shows-the-old-view-of-a-swap.md) until it has reached the controller.

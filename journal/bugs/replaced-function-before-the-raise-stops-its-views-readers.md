@@ -15,4 +15,4 @@ Now every replaced view must only follow a new edition.
 
 **Test.** Only the script: a test's process can't go back to version 5.
 
-**Cost.** Until the raise, a query can see the new function beside a view's old rows while the statement runs. A view that would pass a limit with the new function keeps the old one. A transaction that also writes rows or alters tables still makes readers wait, since half of it could not be repaired.
+**Cost.** Until the raise, a query could see the new function beside a view's old rows while the statement ran. It [now waits](new-meanings-show-apart-before-the-raise.md). A view that would pass a limit with the new function keeps the old one. A transaction that also writes rows or alters tables still makes readers wait, since half of it could not be repaired.

@@ -13,4 +13,4 @@ Script: `wrong/swaps-before-the-raise-mislead-readers`. Found by a model reading
 
 **Cost.** Until the raise, a replaced plain view waits while one of its sources is away.
 
-**Left.** After such a trade, the dependents still read with the rights of the new view's owner. And [a name that passes](../passing-names.md) waits for nobody before the raise.
+What this left has [its own page](new-meanings-show-apart-before-the-raise.md).

@@ -25,10 +25,11 @@ public record Tombstones(List<Frontier> frontiers) {
         return new Tombstones(List.copyOf(merged));
     }
 
-    /** Without the definitions that read this source. */
-    public Tombstones without(String source) {
-        return new Tombstones(
-                frontiers.stream().filter(last -> !last.has(source)).toList());
+    /** Without the definitions that read this source, and got no further on it than the position. */
+    public Tombstones without(String source, long position) {
+        return new Tombstones(frontiers.stream()
+                .filter(last -> !last.has(source) || last.position(source) > position)
+                .toList());
     }
 
     /** Whether one of those definitions may have published this frontier. */

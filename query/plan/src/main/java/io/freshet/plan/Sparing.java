@@ -1,9 +1,6 @@
 package io.freshet.plan;
 
 import io.freshet.core.ClusterVersion;
-import io.freshet.core.SqlError;
-import io.freshet.core.SqlException;
-import io.freshet.core.SqlState;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -62,35 +59,6 @@ public final class Sparing {
                                 id, catalog.object(id).orElseThrow().toString(), catalog)
                         : Premise.HasProperty.of(Property.Spared.of(id)))
                 .toList();
-    }
-
-    /**
-     * A trade from before version 6 can't be undone. While both views remain, replacing either would take the wrong dependents along.
-     *
-     * @throws SqlException 55000 if the statement does
-     */
-    public void refuseReplacingTraded(List<Premise> premises, List<CatalogChange> changes) {
-        Set<Long> named = Trades.named(premises);
-        for (long view : changes.stream()
-                .flatMap(Trades::redefined)
-                .filter(named::contains)
-                .toList()) {
-            catalog.properties(Property.Spared.class)
-                    .filter(mark -> mark.twin() != 0 && catalog.has(mark.twin()))
-                    .filter(mark -> mark.twin() == view
-                            || (new Twins(catalog).areAlike(view, mark.twin())
-                                    && Dependents.withSinks(view, catalog).contains(mark.object())))
-                    .findFirst()
-                    .ifPresent(mark -> {
-                        CatalogObject twin = catalog.object(mark.twin()).orElseThrow();
-                        throw new SqlError(
-                                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                                        catalog.object(mark.object()).orElseThrow() + " was made on " + twin
-                                                + ", but a swap under release 0.4.0's rules has passed it to an identical view",
-                                        "Drop " + twin + " first. That keeps what was made on it.")
-                                .toException();
-                    });
-        }
     }
 
     private Stream<Long> withDependents(long view) {

@@ -68,16 +68,8 @@ public final class Twins {
         return Optional.of(changes);
     }
 
-    /** Until the cluster can record a trade, it is final, since gateways of the earlier release would not know to undo it. */
     private Optional<List<CatalogChange>> finalTrade(CatalogChange.Trade trade, Catalog committed) {
-        if (committed.has(trade.other())) {
-            return Optional.empty();
-        }
-        List<CatalogChange> changes = new ArrayList<>(steps(trade));
-        changes.addFirst(Premise.AtVersion.of(trade.kept(), trade.name().toString(), catalog));
-        Dependents.withSinks(trade.kept(), catalog)
-                .forEach(id -> changes.add(new CatalogChange.SetProperty(new Property.Spared(id, trade.other()))));
-        return Optional.of(changes);
+        return committed.has(trade.other()) ? Optional.empty() : Optional.of(new FinalTrades(catalog).making(trade));
     }
 
     /** Whether nothing would be lost if one view took the place of another. */

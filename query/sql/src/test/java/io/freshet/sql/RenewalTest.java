@@ -9,8 +9,10 @@ import io.freshet.core.Moment;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.FinalTrades;
 import io.freshet.plan.Plan;
 import io.freshet.plan.Property;
+import io.freshet.plan.QualifiedName;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.bind.OutdatedViews;
 import io.freshet.sql.bind.Replanner;
@@ -273,6 +275,56 @@ class RenewalTest {
         assertThat(bind(catalog, replacement.formatted("above"))).isNotEmpty();
         catalog = catalog.apply(bind(catalog, "DROP MATERIALIZED VIEW aside"));
         assertThat(bind(catalog, replacement.formatted("live"))).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"MATERIALIZED VIEW", "VIEW"})
+    void laterTradesAndDropsDoNotHideAnEarlierReleasesTrade(String kind) {
+        for (String view :
+                List.of("live AS TABLE s.t", "side AS SELECT c FROM s.t", "above AS SELECT id FROM live, side")) {
+            catalog = catalog.apply(bind(catalog, "CREATE " + kind + " " + view));
+        }
+        tradeFinally(kind, "live", "TABLE s.t", "aside");
+        tradeFinally(kind, "live", "TABLE s.t", "middle");
+        catalog = catalog.apply(bind(catalog, "DROP " + kind + " middle CASCADE"));
+        tradeFinally(kind, "side", "SELECT c FROM s.t", "other");
+        catalog = catalog.apply(bind(catalog, "DROP " + kind + " other"));
+
+        for (String change :
+                List.of("DROP %s live CASCADE", "CREATE OR REPLACE %s live AS TABLE s.t EXCEPT TABLE s.t")) {
+            assertThatThrownBy(() -> bind(catalog, change.formatted(kind))).hasMessageContaining("was made on");
+        }
+        assertThat(bind(catalog, "DROP " + kind + " live, aside CASCADE")).isNotEmpty();
+        assertThat(bind(catalog, "DROP " + kind + " side CASCADE")).isNotEmpty();
+    }
+
+    @Test
+    void aFunctionIsAheadUntilItsUsersHaveSwitched() {
+        for (String made : List.of(
+                "FUNCTION inner_one(n int) RETURNS int RETURN n",
+                "FUNCTION helper(n int) RETURNS int RETURN -n",
+                "VIEW plain AS SELECT inner_one(id::int) FROM s.t",
+                "MATERIALIZED VIEW kept AS TABLE plain",
+                "OR REPLACE FUNCTION inner_one(n int) RETURNS int RETURN helper(n)")) {
+            catalog = catalog.apply(bind(catalog, "CREATE " + made));
+        }
+        Catalog switched = catalog.preview(catalog.replacements().requested());
+
+        assertThat(catalog.inlined())
+                .noneMatch(each -> switched.isAheadOfItsUsers(each.id()))
+                .filteredOn(each -> catalog.isAheadOfItsUsers(each.id()))
+                .map(each -> each.name().name())
+                .containsExactly("inner_one");
+    }
+
+    private void tradeFinally(String kind, String name, String query, String aside) {
+        QualifiedName kept = new QualifiedName(Catalog.PUBLIC, name);
+        long old = catalog.relationNamed(kept).orElseThrow();
+        catalog = catalog.apply(bind(catalog, "CREATE %s twin AS %s".formatted(kind, query)));
+        catalog = catalog.apply(bind(catalog, "ALTER TABLE %s RENAME TO %s".formatted(name, aside)));
+        long twin =
+                catalog.relationNamed(new QualifiedName(Catalog.PUBLIC, "twin")).orElseThrow();
+        catalog = catalog.apply(new FinalTrades(catalog).making(new CatalogChange.Trade(old, twin, kept)));
     }
 
     @Test

@@ -37,15 +37,30 @@ final class CatalogDesk {
             "the definitions that one transaction changes may take at most " + (ReplicatedGroup.MAX_COMMAND_BYTES >> 20)
                     + " MiB");
 
-    private record Turn(Supplier<Command.CommitCatalog> command, Consumer<Effect> then) {}
+    /** Finds out which gateways are out of reach, for the changes that none may miss. */
+    interface RollCall {
+        boolean isNeededFor(CatalogDelta change);
+
+        /** Calls back with those that have not got this version in good time. */
+        void take(long version, Consumer<List<String>> then);
+    }
+
+    /** @param refusal null if the change needs no roll call, or has had it */
+    private record Turn(
+            Supplier<Command.CommitCatalog> command,
+            Consumer<Effect> then,
+            @Nullable Function<SqlError, Command.CommitCatalog> refusal) {}
 
     private final ControllerState state;
     private final BiConsumer<Command, Consumer<Effect>> proposer;
     private final CatalogBudget budget;
+    private final RollCall rollCall;
     private final Deque<Turn> waiting = new ArrayDeque<>();
     private boolean isChanging;
 
-    CatalogDesk(ControllerState state, long limitBytes, BiConsumer<Command, Consumer<Effect>> proposer) {
+    CatalogDesk(
+            ControllerState state, long limitBytes, BiConsumer<Command, Consumer<Effect>> proposer, RollCall rollCall) {
+        this.rollCall = rollCall;
         this.budget = new CatalogBudget(limitBytes);
         this.state = state;
         this.proposer = proposer;
@@ -53,7 +68,7 @@ final class CatalogDesk {
 
     /** A client's change that is refused still goes through the log, since an earlier leader may have let it in. */
     void write(long writer, CatalogWrites.Change change, Consumer<CatalogWrites.Reply> answer) {
-        take(
+        take(new Turn(
                 () -> {
                     Command.CommitCatalog command = commandFor(writer, whole(change), state.catalog(), after -> {
                         if (!Boolean.TRUE.equals(change.restored())) {
@@ -64,7 +79,8 @@ final class CatalogDesk {
                             ? command
                             : refusal(writer, change, TOO_BIG);
                 },
-                effect -> answer.accept(replyTo(change.stamp().id(), effect)));
+                effect -> answer.accept(replyTo(change.stamp().id(), effect)),
+                reason -> refusal(writer, change, reason)));
     }
 
     /**
@@ -154,7 +170,11 @@ final class CatalogDesk {
     }
 
     private void take(Supplier<Command.CommitCatalog> command, Consumer<Effect> then) {
-        waiting.add(new Turn(command, then));
+        take(new Turn(command, then, null));
+    }
+
+    private void take(Turn turn) {
+        waiting.add(turn);
         proceed();
     }
 
@@ -162,7 +182,13 @@ final class CatalogDesk {
         while (!isChanging && !waiting.isEmpty()) {
             Turn turn = waiting.remove();
             Command.CommitCatalog command = turn.command.get();
-            isChanging = command.delta() != null;
+            CatalogDelta delta = command.delta();
+            isChanging = delta != null;
+            if (delta != null && turn.refusal != null && rollCall.isNeededFor(delta)) {
+                callRoll(turn, turn.refusal);
+                return;
+            }
+
             proposer.accept(
                     command,
                     !isChanging
@@ -172,6 +198,25 @@ final class CatalogDesk {
                                 proceed();
                             }));
         }
+    }
+
+    /** Gateways answer each new version, so an empty change asks them. The turn is kept, so that no later change overtakes this one. */
+    private void callRoll(Turn turn, Function<SqlError, Command.CommitCatalog> refusal) {
+        proposer.accept(
+                commandFor(List.of(), null, state.catalog()),
+                _ -> rollCall.take(state.catalog().version(), absent -> {
+                    waiting.addFirst(new Turn(
+                            absent.isEmpty() ? turn.command : () -> refusal.apply(missedBy(absent)), turn.then, null));
+                    isChanging = false;
+                    proceed();
+                }));
+    }
+
+    private static SqlError missedBy(List<String> gateways) {
+        return new SqlError(
+                SqlState.CANNOT_CONNECT_NOW,
+                "no name can get a new meaning while " + String.join(", ", gateways) + " can't be reached",
+                "It would go on showing the old one. Bring it back, stop it or drain it, and raise the cluster's version.");
     }
 
     private static CatalogWrites.Reply replyTo(long request, Effect effect) {

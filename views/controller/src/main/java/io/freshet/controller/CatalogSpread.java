@@ -1,9 +1,12 @@
 package io.freshet.controller;
 
+import io.freshet.core.ClusterVersion;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.CatalogDelta;
 import io.freshet.plan.LostRights;
 import io.freshet.plan.Premise;
+import io.freshet.plan.Property;
 import io.freshet.plan.access.RoleChange;
 import io.freshet.plan.access.RoleDef;
 import io.freshet.runtime.Env;
@@ -25,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Knows which version of the catalog each gateway has, so that DDL can be answered once they all plan with it. A gateway that is cut
  * off can't tell a missed REVOKE from a dead controller, and goes on serving. So it is the statement that must not report success.
  */
-final class CatalogSpread {
+final class CatalogSpread implements CatalogDesk.RollCall {
     /** A gateway that takes longer is paused or cut off. Its stale plans are still safe, so nobody waits for it until it is heard again. */
     private static final Duration PATIENCE = Duration.ofMillis(500);
 
@@ -103,6 +106,19 @@ final class CatalogSpread {
         } else {
             whenEverywhere(version, () -> then.accept(List.of()));
         }
+    }
+
+    /** Before version 6, no shard can tell a gateway that it has missed a name's new meaning. */
+    @Override
+    public boolean isNeededFor(CatalogDelta change) {
+        return ClusterVersion.spoken() < 6
+                && change.written()
+                        .anyMatch(entry -> entry instanceof Property.Naming naming && naming.heads() == null);
+    }
+
+    @Override
+    public void take(long version, Consumer<List<String>> then) {
+        whenEnforced(version, then);
     }
 
     private boolean mayRepeatAnUnheardOne(LostRights change) {

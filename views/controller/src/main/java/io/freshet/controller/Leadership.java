@@ -39,6 +39,7 @@ import io.freshet.runtime.net.Outcome;
 import io.freshet.source.SourceProbe;
 import io.freshet.store.StoreAdmin;
 import io.freshet.store.ViewRef;
+import io.freshet.store.protocol.Command.DroppedSource;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -131,11 +132,11 @@ final class Leadership {
                 standbys > 0 ? PATIENCE_WITH_STANDBY : PATIENCE_ALONE,
                 Cadence.of(env.config()).grace());
         sizes = new TableSizes(env, probes);
-        desk = new CatalogDesk(state, CatalogBudget.USUAL_LIMIT_BYTES, this::propose);
+        watchers = new Watchers(env, group, state, finder, clock);
+        desk = new CatalogDesk(state, CatalogBudget.USUAL_LIMIT_BYTES, this::propose, watchers.spread());
         droppedTables = new DroppedTables(env, state, probes, desk, command -> propose(command, _ -> {}));
         planner = new Planner(state.moments(), 1 + standbys, env.random());
         dispatcher = new Dispatcher(workers, succession, planner.saved(), env::config);
-        watchers = new Watchers(env, group, state, finder, clock);
         stores = new StoreAdmin(env, this::confirmLastSeq, new ShardsPast(state));
         histories = new HistoryWatch(env, state, probes, stores, this::proposeThen);
         admissions = new Admissions(
@@ -372,7 +373,9 @@ final class Leadership {
                     state.catalog().namesVersion(),
                     state.catalog()
                             .properties(Property.FormerSource.class)
-                            .collect(Collectors.toMap(Property.FormerSource::name, Property.FormerSource::droppedIn)));
+                            .collect(Collectors.toMap(
+                                    Property.FormerSource::name,
+                                    former -> new DroppedSource(former.droppedIn(), former.last()))));
             // Holds and late verdicts of PostgreSQL's sources are arranged for all sources at once.
             finder.serve(
                     state.catalog().followed().isEmpty()

@@ -46,7 +46,7 @@ public final class StoreAdmin {
     private ShardMap map;
     private long catalogVersion = -1;
     private long namesVersion;
-    private Map<String, Long> droppedSources = Map.of();
+    private Map<String, Command.DroppedSource> droppedSources = Map.of();
     private List<ViewRef> views = List.of();
     private List<Long> closedViews = List.of();
     private List<Long> frozenViews = List.of();
@@ -109,8 +109,8 @@ public final class StoreAdmin {
             List<Long> replaced,
             List<Long> frozen,
             long names,
-            Map<String, Long> sourcesDroppedIn) {
-        droppedSources = new TreeMap<>(sourcesDroppedIn);
+            Map<String, Command.DroppedSource> dropped) {
+        droppedSources = new TreeMap<>(dropped);
         namesVersion = names;
         frozenViews = List.copyOf(frozen);
         closedViews = List.copyOf(replaced);

@@ -16,6 +16,7 @@ import io.freshet.plan.CatalogChange;
 import io.freshet.plan.CatalogObject;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.FilteredScan;
+import io.freshet.plan.FinalTrades;
 import io.freshet.plan.ObjectKind;
 import io.freshet.plan.Plan;
 import io.freshet.plan.Premise;
@@ -304,8 +305,8 @@ final class DefinitionBinder {
             catalog.apply(changes);
         }
         context.premises.addAll(trades.guards(premises, changes));
+        new FinalTrades(catalog).check(premises, changes);
         Sparing sparing = new Sparing(catalog);
-        sparing.refuseReplacingTraded(premises, changes);
         List<CatalogChange> all = Lists.concat(changes, sparing.marking(premises, changes));
         List<String> spared = Lists.map(
                 sparing.sparedBy(premises, changes),

@@ -218,21 +218,44 @@ public final class Cluster {
         long start = env.nanoTime();
         return Futures.repeat(() -> {
             for (Premise name : names) {
-                if (!name.isPassingIn(catalog())) {
+                SqlError reason = whyNotYet(name);
+                if (reason == null) {
                     continue;
                 }
                 if (env.nanoTime() - start > NAMES_PATIENCE.toNanos()) {
-                    throw new SqlError(
-                                    SqlState.CANNOT_CONNECT_NOW,
-                                    "\"" + name.subject()
-                                            + "\" has a new meaning, but a gateway may still show the old one",
-                                    "The controller must reach this gateway, and either all the others or every shard of the view store.")
-                            .toException();
+                    throw reason.toException();
                 }
                 return Futures.againAfter(job.sleep(NAMES_POLL));
             }
             return Futures.stop();
         });
+    }
+
+    private @Nullable SqlError whyNotYet(Premise name) {
+        if (name.isPassingIn(catalog())) {
+            return new SqlError(
+                    SqlState.CANNOT_CONNECT_NOW,
+                    "\"" + name.subject() + "\" has a new meaning, but a gateway may still show the old one",
+                    "The controller must reach this gateway, and either all the others or every shard of the view store.");
+        }
+        if (!controller.isCatalogConfirmed()
+                && name.found()
+                        .filter(id -> catalog().viewOfRelation(id).isPresent()
+                                || catalog().inlined(id).isPresent())
+                        .isPresent()) {
+            return new SqlError(
+                    SqlState.CANNOT_CONNECT_NOW,
+                    "this gateway has not reached the controller since it started, so it can't tell what \""
+                            + name.subject() + "\" means now");
+        }
+        if (ClusterVersion.spoken() < 6
+                && name.found().filter(catalog()::isAheadOfItsUsers).isPresent()) {
+            return new SqlError(
+                    SqlState.CANNOT_CONNECT_NOW,
+                    "\"" + name.subject() + "\" has a new meaning, but a materialized view still shows the old one",
+                    "Wait for that view to switch. Raise the cluster's version, and such views are filled beforehand.");
+        }
+        return null;
     }
 
     /** What a statement's views must reflect. One that has taken another's name must also have come as far as that had. */

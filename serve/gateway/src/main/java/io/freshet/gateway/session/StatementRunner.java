@@ -155,7 +155,9 @@ final class StatementRunner {
     /** DDL reads no rows, so it need not wait for a name that is passing, unless it finds nothing to do and may be a second try. */
     private CompletableFuture<Done> awaitNames(Job job, Invocation invocation, Planned planned) {
         if (planned.prepared().statement() instanceof Bound.Modify) {
-            return InlinedNames.confirm(session, job, planned);
+            return session.cluster
+                    .awaitNames(job, planned.prepared().lookups().premises())
+                    .thenCompose(_ -> InlinedNames.confirm(session, job, planned));
         }
         boolean changesNothing = planned.prepared().statement() instanceof Bound.Define define
                 && define.changes().stream().allMatch(Premise.class::isInstance);

@@ -480,6 +480,34 @@ class RenamingSimulationTest {
         succeed(one, change);
     }
 
+    @Test
+    void aGatewayThatRestartsWithAnOlderCatalogDoesNotShowTheOldView() {
+        sim.runFor(Duration.ofSeconds(1));
+        sim.network().cut((from, to) -> from.matches("(controller|worker)-.*") && to.startsWith("store-"));
+        succeed(one, SWAP);
+
+        sim.node("gateway-2").kill();
+        sim.network().cut((from, to) -> from.matches("(controller|worker)-.*") && to.matches("gateway-2|store-.*"));
+        sim.node("gateway-2").restart();
+        sim.runFor(Duration.ofSeconds(1));
+        SqlClient first = SqlClient.patient(sim, gateways, "gateway-2");
+
+        assertThat(first.run("TABLE live").state()).isEqualTo("57P03");
+        succeed(first, "INSERT INTO a.item VALUES (2)");
+        sim.network().heal();
+        assertThat(succeed(first, "SELECT sign(n) FROM live")).isEqualTo("-1");
+    }
+
+    @Test
+    void aWriteDoesNotShowAMeaningThatIsStillPassing() {
+        succeed(one, TIMES.formatted(1));
+        sim.network().cut((from, to) -> from.startsWith("controller-") && to.matches("gateway-2|store-.*"));
+
+        assertThat(one.run(TIMES.formatted(2)).state()).isEqualTo("40003");
+        assertThat(one.run("INSERT INTO a.item VALUES (times(7)) RETURNING n").state())
+                .isEqualTo("57P03");
+    }
+
     private void defineViewOverFunction() {
         succeed(one, TIMES.formatted(1) + "; CREATE MATERIALIZED VIEW scaled AS SELECT times(n) FROM a.item");
         succeed(two, "TABLE scaled");

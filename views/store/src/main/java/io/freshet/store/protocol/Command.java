@@ -20,7 +20,7 @@ public sealed interface Command {
      * @param closed the views that have been, or are about to be, replaced. They still take steps.
      * @param frozen those that are still shown, and take no more steps; null up to format 4
      * @param namesVersion as {@link Moment#namesVersion}, for that catalog
-     * @param droppedSources by a source's name, the version of the catalog that last dropped one
+     * @param droppedSources by name
      */
     @Tag(1)
     record Declare(
@@ -30,7 +30,7 @@ public sealed interface Command {
             Moves moves,
             @Nullable List<Long> frozen,
             @Since(6) @Nullable Long namesVersion,
-            @Since(6) @Nullable Map<String, Long> droppedSources)
+            @Since(6) @Nullable Map<String, DroppedSource> droppedSources)
             implements Command {
         public Declare(
                 long catalogVersion, List<ViewRef> views, List<Long> closed, Moves moves, @Nullable List<Long> frozen) {
@@ -41,6 +41,13 @@ public sealed interface Command {
             this(catalogVersion, views, closed, moves, null);
         }
     }
+
+    /**
+     * The last source that was dropped under a name.
+     *
+     * @param last up to this position, gateways tell a later source's frontiers from those of all earlier ones
+     */
+    record DroppedSource(long catalogVersion, long last) {}
 
     /**
      * What the map of the shards says of one shard's views.

@@ -206,12 +206,11 @@ public final class ViewDirectory {
             }
         });
         deferred.keySet().retainAll(namesKept);
-        Objects.requireNonNullElse(declare.droppedSources(), Map.<String, Long>of())
-                .forEach((source, version) -> {
-                    // Gateways tell its frontiers from those of a later source of that name.
-                    if (version > known) {
+        Objects.requireNonNullElse(declare.droppedSources(), Map.<String, Command.DroppedSource>of())
+                .forEach((source, drop) -> {
+                    if (drop.catalogVersion() > known) {
                         List.of(tombstones, deferred)
-                                .forEach(byName -> byName.replaceAll((_, marks) -> marks.without(source)));
+                                .forEach(byName -> byName.replaceAll((_, marks) -> marks.without(source, drop.last())));
                     }
                 });
         // It is never taken back: a mirror that comes late must learn that a view was replaced, not just dropped.

@@ -245,13 +245,26 @@ class ShardTest {
 
     @Test
     void aDroppedSourceTakesItsTombstonesAlongButNotItsSuccessors() {
-        Map<String, Long> dropped = Map.of(at(10).frontier().sources().getFirst(), 3L);
+        Map<String, Command.DroppedSource> dropped = droppedAt(at(10).frontier());
         apply(new Command.Declare(
                 3, List.of(new ViewRef(B, "b", null)), List.of(), Command.Moves.NONE, null, null, dropped));
         apply(new Command.Declare(4, List.of(), List.of(), Command.Moves.NONE, null, null, dropped));
 
         assertThat(shard.directory().tombstones("a").frontiers()).isEmpty();
         assertThat(shard.directory().tombstones("b").frontiers()).containsExactly(at(10).frontier());
+    }
+
+    @Test
+    void itLeavesThoseOfAnEarlierSourceThatGotFurther() {
+        apply(new Command.Declare(
+                3, List.of(), List.of(), Command.Moves.NONE, null, null, droppedAt(at(9).frontier())));
+
+        assertThat(shard.directory().tombstones("a").frontiers()).containsExactly(at(10).frontier());
+    }
+
+    private static Map<String, Command.DroppedSource> droppedAt(Frontier last) {
+        String source = last.sources().getFirst();
+        return Map.of(source, new Command.DroppedSource(3, last.position(source)));
     }
 
     @Test
