@@ -10,4 +10,17 @@ Script: `wrong/gateway-goes-by-a-function-that-was-made-again`. Found by a model
 
 **Test.** `RenamingSimulationTest.aGatewayThatHasMissedANamesakeDoesNotGoByTheOldOne`.
 
-**Left**, by reading. A view and a table that come before each other, a function that comes before a built-in one, and a drop that uncovers a namesake.
+## Names that a drop uncovers
+
+Script: `wrong/gateway-goes-by-a-view-whose-drop-uncovered-a-namesake`. Found by a model testing the core.
+
+**How it showed.** The same happened when a drop or a renaming uncovered a namesake, or when that was in a source's schema.
+
+**Cause.** Only taking a name counted, and only in `public` and the schemas that were made.
+
+**Fix.** Leaving a name marks all its namesakes, and views' bare names are remembered as functions' were. A table on either side outdates the earlier catalogs. So does any function that comes or goes, since it may hide a built-in one.
+
+**Test.** `norByOneThatHidAnotherOrIsHiddenNow`.
+
+**Cost.** Such a drop waits as a swap does. Tables get no mark, since they must stay usable without the controller. So a gateway that is cut off with its shard can still show a view that a table now hides, or read a table that something else does.
+A followed table's arrival counts for nothing.

@@ -255,6 +255,7 @@ final class CatalogEdit {
         if (next.relationNamed(new QualifiedName(table.source(), table.name())).isPresent()) {
             throw duplicate(table.name());
         }
+        formerNames.takeTable(table);
         next.add(table);
     }
 
@@ -388,7 +389,7 @@ final class CatalogEdit {
         if (definition instanceof InlinedDef.PlainView) {
             formerNames.leave(definition.name(), false);
         } else {
-            formerNames.leaveFunction(definition.name());
+            formerNames.leaveFunction(definition.id(), definition.name());
         }
         next.removeInlined(definition.id());
         changed.add(definition.id());

@@ -25,47 +25,83 @@ final class FormerNames {
 
     /** @param isStored whether the view's store knows it by this name, and has dropped it */
     void leave(QualifiedName name, boolean isStored) {
-        int bit = bitOf(name, isStored);
-        catalog.set(new Property.FormerNames(bit / Long.SIZE, wordOf(bit) | (1L << (bit % Long.SIZE))));
+        noteLeft(name, isStored);
+        noteLeft(bare(name), false);
+        inOtherSchemas(name).flatMap(other -> viewNamed(other).stream()).forEach(this::announce);
+        if (inOtherSchemas(name)
+                .anyMatch(other -> catalog.table(other.schema(), other.name()).isPresent())) {
+            outdateEarlierNames();
+        }
     }
 
     /** @param isStored whether the view's store knows it by this name */
     void take(long view, QualifiedName name, boolean isStored) {
-        if (inEverySchema(name)
-                .filter(other -> !other.equals(name))
-                .map(QualifiedName::toString)
-                .anyMatch(other -> catalog.view(other).isPresent()
-                        || catalog.plainView(other).isPresent())) {
+        boolean divides = wasLeft(name, false) || (!isStored && wasLeft(name, true));
+        boolean isMadeAgain = !divides && wasLeft(name, true);
+        if (hasNamesake(name) || (!divides && !isMadeAgain && wasLeft(bare(name), false))) {
             announce(view);
         }
-        if (wasLeft(name, false) || (!isStored && wasLeft(name, true))) {
+
+        if (divides) {
             divide(view);
-        } else if (wasLeft(name, true) && ClusterVersion.spoken() >= 6) {
+        } else if (isMadeAgain && ClusterVersion.spoken() >= 6) {
             catalog.set(new Property.Passing(view, catalog.version()));
         }
     }
 
-    void leaveFunction(QualifiedName name) {
-        leave(ofFunction(name), false);
+    /** A statement that finds the table may have found a view before. Tables are used without the controller, so it gets no mark. */
+    void takeTable(TableDef table) {
+        QualifiedName name = new QualifiedName(table.source(), table.name());
+        if (hasNamesake(name) || wasLeft(bare(name), false)) {
+            outdateEarlierNames();
+        }
+    }
+
+    /** A call may now find any other function of that name, or a built-in one. */
+    void leaveFunction(long function, QualifiedName name) {
+        noteLeft(ofFunction(name), false);
+        overloadsOf(name).filter(other -> other != function).forEach(this::announce);
+        outdateEarlierNames();
     }
 
     /** Call it before the function has the name. */
     void takeFunction(long function, QualifiedName name) {
-        if (wasLeft(ofFunction(name), false)
-                || inEverySchema(name)
-                        .anyMatch(other -> !catalog.functions(other).isEmpty())) {
+        if (wasLeft(ofFunction(name), false) || overloadsOf(name).findAny().isPresent()) {
             announce(function);
         }
+        // It may suit a call better than a built-in one.
+        outdateEarlierNames();
     }
 
     private static QualifiedName ofFunction(QualifiedName name) {
         return new QualifiedName("()", name.name());
     }
 
-    private Stream<QualifiedName> inEverySchema(QualifiedName name) {
-        return Stream.concat(
-                        Stream.of(Catalog.PUBLIC),
-                        catalog.madeSchemas.values().stream().map(SchemaDef::name))
+    /** It stands for a view's name in whichever schema. */
+    private static QualifiedName bare(QualifiedName name) {
+        return new QualifiedName("*", name.name());
+    }
+
+    private Stream<Long> overloadsOf(QualifiedName name) {
+        return catalog.inlined().stream()
+                .filter(each -> each instanceof InlinedDef.Function
+                        && each.name().name().equals(name.name()))
+                .map(InlinedDef::id);
+    }
+
+    private boolean hasNamesake(QualifiedName name) {
+        return inOtherSchemas(name).anyMatch(other -> viewNamed(other).isPresent());
+    }
+
+    private Optional<Long> viewNamed(QualifiedName name) {
+        return catalog.view(name.toString())
+                .map(ViewDef::relation)
+                .or(() -> catalog.plainView(name.toString()).map(InlinedDef::id));
+    }
+
+    private Stream<QualifiedName> inOtherSchemas(QualifiedName name) {
+        return catalog.schemas().stream()
+                .filter(schema -> !schema.equals(name.schema()))
                 .map(schema -> new QualifiedName(schema, name.name()));
     }
 
@@ -73,6 +109,13 @@ final class FormerNames {
     private void announce(long object) {
         if (ClusterVersion.spoken() >= 6) {
             catalog.set(new Property.Passing(object, catalog.version()));
+        }
+        outdateEarlierNames();
+    }
+
+    /** A gateway that lacks this change then shows no later moment. */
+    private void outdateEarlierNames() {
+        if (ClusterVersion.spoken() >= 6) {
             catalog.set(new Property.NamesVersion(catalog.version()));
         }
     }
@@ -133,6 +176,11 @@ final class FormerNames {
             }
         }
         return Optional.of(least);
+    }
+
+    private void noteLeft(QualifiedName name, boolean isStored) {
+        int bit = bitOf(name, isStored);
+        catalog.set(new Property.FormerNames(bit / Long.SIZE, wordOf(bit) | (1L << (bit % Long.SIZE))));
     }
 
     private boolean wasLeft(QualifiedName name, boolean isStored) {

@@ -69,7 +69,7 @@ final class Renaming {
     private void rename(CatalogObject object, QualifiedName name) {
         long id = object.id();
         if (object.kind() == ObjectKind.FUNCTION) {
-            formerNames.leaveFunction(object.qualifiedName());
+            formerNames.leaveFunction(id, object.qualifiedName());
             formerNames.takeFunction(id, name);
         }
         next.inlined(id).ifPresent(inlined -> next.add(inlined.with(name, inlined.query())));

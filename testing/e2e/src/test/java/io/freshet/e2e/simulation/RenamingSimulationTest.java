@@ -469,6 +469,31 @@ class RenamingSimulationTest {
         assertThat(two.run("SELECT times(n::int) FROM live").state()).isEqualTo("57P03");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        TABLE next               | CREATE VIEW early.next AS TABLE live | DROP VIEW early.next
+        TABLE next               | CREATE VIEW early.next AS TABLE live | ALTER VIEW early.next RENAME TO aside
+        TABLE next               | CREATE VIEW early.next AS TABLE live | ALTER SCHEMA early RENAME TO late
+        TABLE item               | CREATE VIEW early.item AS TABLE live | DROP VIEW early.item
+        TABLE x                  | CREATE VIEW a.x AS TABLE live        | CREATE VIEW early.x AS TABLE next
+        TABLE x                  | CREATE VIEW early.x AS TABLE live    | DROP SCHEMA early CASCADE; COMMIT; CREATE VIEW x AS TABLE next
+        TABLE x                  | CREATE VIEW b.x AS TABLE live        | CREATE TABLE a.x (n int PRIMARY KEY)
+        SELECT f(1) FROM live    | CREATE FUNCTION f(int) RETURNS int RETURN 1; CREATE FUNCTION f(int8) RETURNS int RETURN 2 | DROP FUNCTION f(int)
+        SELECT sqrt(4) FROM live | CREATE FUNCTION sqrt(int) RETURNS int RETURN 1 | DROP FUNCTION early.sqrt(int)
+        SELECT sqrt(4) FROM live | SELECT                               | CREATE FUNCTION sqrt(int) RETURNS int RETURN 1
+        """)
+    void norByOneThatHidAnotherOrIsHiddenNow(String query, String before, String change) {
+        List.of(one, two).forEach(client -> succeed(client, "SET search_path = early, public, a, b"));
+        succeed(one, "CREATE SCHEMA early; " + before);
+        succeed(two, query);
+        sim.network().cut((from, to) -> from.startsWith("controller-") && to.equals("gateway-2"));
+
+        succeed(one, change);
+        succeed(one, "INSERT INTO a.item VALUES (2)");
+        succeed(one, "REFRESH MATERIALIZED VIEW live");
+        assertThat(two.run(query).state()).isEqualTo("57P03");
+    }
+
     @Test
     void aSecondTryDoesNotSucceedBeforeItsNameHasPassed() {
         sim.network().cut((from, to) -> from.startsWith("controller-") && to.matches("gateway-2|store-.*"));
