@@ -16,4 +16,7 @@ Swapped names forget its positions too: by reading, their readers could have wai
 
 **Test.** `HistoryTest.aSourceThatWasMadeAgainIsToldFromTheFormerAsFarAsThatGot` and `ShardTest.aDroppedSourceTakesItsTombstonesAlongButNotItsSuccessors`, which need the new records.
 
-**Left**, by reading. The refusal stays for a source that was dropped before version 6, for a view that outlived the source by being replaced, and for one that is made again after time was set back.
+**A view that outlived the source**, by being replaced, kept its own tombstones in the catalog (`promise/view-that-outlived-its-source-cannot-be-resumed`, found by a model reading the fix). The drop now clears those too.
+See `ReplacementsTest.aViewThatOutlivesASourceLeavesItsFrontiersToTheGateways`.
+
+**Left**, by reading. The refusal stays for a source that was dropped before version 6, and for a view that is made again after time was set back. Nothing in their frontiers tells the two views apart, as after [a swap](name-that-passed-cannot-be-resumed-until-a-write.md).

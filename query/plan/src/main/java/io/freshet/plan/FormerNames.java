@@ -4,6 +4,7 @@ import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.Hashing;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -126,6 +127,15 @@ final class FormerNames {
             long last = Property.FormerSource.named(name, catalog)
                     .map(Property.FormerSource::last)
                     .orElse(-1L);
+            for (ViewDef view : List.copyOf(catalog.views())) {
+                ViewDef.Switch since = view.since();
+                if (since != null && since.furthestOn(name) > 0) {
+                    // That may be a namesake's position, from before drops were recorded.
+                    last = Math.max(last, since.furthestOn(name));
+                    catalog.views.update(view.withSwitch(since.forgetting(name)));
+                }
+            }
+
             catalog.set(new Property.FormerSource(name, catalog.version(), last));
             catalog.properties(Property.Naming.class).toList().forEach(naming -> catalog.set(naming.without(name)));
         }

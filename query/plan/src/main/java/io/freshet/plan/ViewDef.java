@@ -79,6 +79,22 @@ public record ViewDef(
         public boolean mayHaveEarlierRows(Frontier at) {
             return tombstones.cover(at) && !(Boolean.TRUE.equals(unambiguous) && at.equals(frontier));
         }
+
+        long furthestOn(String source) {
+            return tombstones.frontiers().stream()
+                    .filter(last -> last.has(source))
+                    .mapToLong(last -> last.position(source))
+                    .max()
+                    .orElse(0);
+        }
+
+        /** As if the earlier definitions had got nowhere on this source. */
+        Switch forgetting(String source) {
+            Tombstones rest = new Tombstones(tombstones.frontiers().stream()
+                    .map(last -> last.has(source) ? last.without(source).join(Frontier.of(source, 0)) : last)
+                    .toList());
+            return new Switch(predecessor, seq, frontier, rest, unambiguous);
+        }
     }
 
     public ViewDef {

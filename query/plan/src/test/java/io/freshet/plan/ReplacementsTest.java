@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
+import io.freshet.core.Tombstones;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import java.util.List;
@@ -132,6 +133,24 @@ class ReplacementsTest {
                         .replacements()
                         .retired())
                 .isEmpty();
+    }
+
+    @Test
+    void aViewThatOutlivesASourceLeavesItsFrontiersToTheGateways() {
+        Frontier last = Frontier.of("shop", 90);
+        Catalog before = Catalog.empty(List.of())
+                .apply(List.of(
+                        new CatalogChange.CreateSource(new PostgresSourceDef(7, "shop", List.of(), "p", 0, 0)),
+                        new CatalogChange.CreateView(
+                                BASE.withSwitch(new ViewDef.Switch(8, 70, last, Tombstones.NONE.with(last), false)))));
+        Catalog after = CatalogDelta.between(before, before.apply(new CatalogChange.DropSource(7)))
+                .applyTo(before);
+
+        assertThat(Stream.of(before, after))
+                .map(catalog -> catalog.view("base").orElseThrow().since().mayHaveEarlierRows(Frontier.of("shop", 5)))
+                .containsExactly(true, false);
+        assertThat(Property.FormerSource.named("shop", after).orElseThrow().last())
+                .isEqualTo(90);
     }
 
     @Test

@@ -480,7 +480,7 @@ class RenamingSimulationTest {
         TABLE x                  | CREATE VIEW b.x AS TABLE live        | CREATE TABLE a.x (n int PRIMARY KEY)
         SELECT f(1) FROM live    | CREATE FUNCTION f(int) RETURNS int RETURN 1; CREATE FUNCTION f(int8) RETURNS int RETURN 2 | DROP FUNCTION f(int)
         SELECT sqrt(4) FROM live | CREATE FUNCTION sqrt(int) RETURNS int RETURN 1 | DROP FUNCTION early.sqrt(int)
-        SELECT sqrt(4) FROM live | SELECT                               | CREATE FUNCTION sqrt(int) RETURNS int RETURN 1
+        SELECT sqrt(4) FROM live | SELECT 1                             | CREATE FUNCTION sqrt(int) RETURNS int RETURN 1
         """)
     void norByOneThatHidAnotherOrIsHiddenNow(String query, String before, String change) {
         List.of(one, two).forEach(client -> succeed(client, "SET search_path = early, public, a, b"));
