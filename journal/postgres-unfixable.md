@@ -8,9 +8,14 @@ A server that is not listed, or can't be reached, is promoted while the old prim
 
 No fix is possible from the servers that Freshet can reach. Take two runs. In both a standby loses its connection to the primary. In one it has crashed, and in the other it is promoted. A promotion writes only to the promoted server, so every reachable server gives the same answers in both. In the first, views must go on.
 
+Both runs were made on PostgreSQL 18, with a standby that stopped in place of the crash. The primary's `pg_stat_replication`, its slot and its log differed only in names, times and positions.
+
+**Tried in code:** `Lookout` took a primary for silent once a standby had left its `pg_stat_replication`. The script then passed. But the same script with the standby only stopped got
+`40001` too, though its primary was sound. So the loss of any standby, even an unlisted one, would stall the source. That was undone.
+
 | Tried on paper | Why not |
 | --- | --- |
-| Stop when a standby leaves `pg_stat_replication` | Every restart of any standby would stop the source. One that restores from an archive was never there. |
+| Connect to the address that `pg_stat_replication` had for the standby | That gives the password to a host that nobody listed, on a guessed port. It may be out of reach too. |
 | Stop while a listed standby is silent | The loss of a standby is promised to pass by itself, and unlisted ones stay unseen. |
 | Ask the failover manager | There need be none, and it is the one that should fence. |
 
@@ -22,12 +27,23 @@ A server that has never restarted is taken to have its history. One that is put 
 
 That is just how a server looks whose slot was invalidated by `max_slot_wal_keep_size`, which is promised to cost only a snapshot.
 
+**Tried in code:** stop whenever there is no other proof, by taking `vouchesFor` out of `Continuity.proves`. In one run each:
+
+| Case, with the log recycled while Freshet could not log in | The source |
+| --- | --- |
+| The script's restore | stopped, as it should |
+| No restore, and the slot dropped | stopped, where a new snapshot is promised |
+| No restore, and the slot invalidated | went on. By reading it too stops if the slot lacks the last commit, which is confirmed up to 250 ms late. |
+
+A quiet source's last commit is nearly always recycled, so there any dropped slot would need an operator. And without the stop no row is wrong: the views equal the server's tables. So that was undone.
+
 | Tried on paper | Why not |
 | --- | --- |
 | `pg_xact_status` of the last commit | A server that is taken back gives that id to another transaction. |
 | `pg_xact_commit_timestamp` | It is off by default, and needs a restart. |
 | A row or a sequence of Freshet's own that rises | Freshet may write to no table, and may have only a standby. |
 | Counters such as `pg_stat_database.xact_commit` | They have passed their old values too by then. |
+| Commit and roll back a random pattern of savepoints now and then, and look for it with `pg_xact_status` | Every primary would get these writes for ever, and a restore to after the last pattern would still pass. |
 
 ## A partition with its own identity, published through its root
 
@@ -35,4 +51,14 @@ If a table has no key, not even [one that its partitions keep](bugs/new-partitio
 
 ## An election during a server's shutdown
 
-A server that is shutting down takes no new connection. If the capture leader fails then, its successor can't confirm the last commits, and `pg_upgrade` refuses the slot. To confirm them before they are logged would [cost a snapshot at every restart](bugs/slot-makes-pg-upgrade-fail.md). To confirm them only when the lead is lost would turn a refusal that costs a restart into a snapshot that can cost hours. A deposed leader could pass its stream on to the new one, but not a dead one, nor one whose election came just before the shutdown. Starting the server and stopping it again mends it.
+A server that is shutting down takes no new connection. If the capture leader fails then, its successor can't confirm the last commits, and `pg_upgrade` refuses the slot.
+`promise/election-during-a-shutdown-makes-pg-upgrade-fail` shows it. Starting the server and stopping it again mends it.
+
+| Tried | What happened |
+| --- | --- |
+| In Freshet: a deposed leader reads its stream to the end, and confirms it unlogged | Nothing was left unconfirmed, but the source took a new snapshot at the next start. Freshet can't tell an upgrade from a restart, which is promised to go on where it stopped. Undone. |
+| On PostgreSQL 18 alone: a spare replication session, opened before the shutdown | The server had ended it, while it still waited for the leader's stream. |
+| The same, kept alive by a stream of another slot | The server ended it as soon as it left that stream. |
+
+To confirm commits before they are logged would [cost a snapshot at every restart](bugs/slot-makes-pg-upgrade-fail.md). A deposed leader could pass its stream on to the new one, which was not built. That helps neither when it is dead, nor when
+the election came just before the shutdown.

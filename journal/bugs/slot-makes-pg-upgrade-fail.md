@@ -25,7 +25,7 @@ logged the stream's end within 0.3 s. In a fourth, a new leader's stream had onl
 `confirmed_flush` at a shutdown, and `WalSndDone` waits for it.
 
 No client can promise what the test asked. The server waits only for a stream that it already has, and takes no new login. [The options](../postgres-unfixable.md#an-election-during-a-servers-shutdown) are worse than the refusal.
-So the test keeps its steps and assertions, and runs on a cluster with one node of each role, which can hold no election.
+So the test keeps its steps and assertions, and runs on a cluster with one node of each role, which can hold no election. It also runs with a quorum, where a shutdown that met an election need not be confirmed.
 
 Two ways to leave the stream were Freshet's own, and are mended.
 
