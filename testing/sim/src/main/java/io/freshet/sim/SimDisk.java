@@ -222,6 +222,7 @@ public final class SimDisk implements Disk {
         @Override
         public void truncate(long size) {
             file().truncate(Math.toIntExact(size));
+            written.put(path, wallMicros.getAsLong());
         }
 
         @Override

@@ -24,6 +24,7 @@ import io.freshet.runtime.net.Outcome;
 import io.freshet.runtime.net.Protocol;
 import io.freshet.storage.Storage;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +87,8 @@ public final class Member<R> implements ReplicatedGroup<R> {
         var _ = storage.watch(machine);
         this.applier = new Applier<>(env, machine, storage, events);
         HealthMeter health = new HealthMeter(env);
+        // Opening a log changes the time of its last file.
+        Optional<Long> logAgeMicros = LogAge.microsAtStart(env);
         this.ledger = new RaftLog(env, settings.segmentBytes(), machine::reread, applier::enqueue, health);
         CheckpointLog checkpoints = new CheckpointLog(env, MemberFiles.CHECKPOINTS, settings.segmentBytes());
         this.folder = new OwnFolder(env, ledger, checkpoints);
@@ -101,7 +104,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
             checkpoints.load(this::recover);
         });
         this.sessions = new LeaderSessions(env);
-        LogAge.microsAtStart(env).ifPresent(sessions::noteEarlierRun);
+        logAgeMicros.ifPresent(sessions::noteEarlierRun);
         this.diskRoom = new DiskRoom(env, members.size(), settings.diskReserveBytes());
         Calls.serve(env.network(), Transfer.PROTOCOL, new TransferServer(ledger, checkpoints, checkpointer));
         Calls.serve(
