@@ -10,6 +10,8 @@ import io.freshet.plan.KeyEncoder;
 import io.freshet.source.Operation;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +24,13 @@ public final class FoundRows {
     /** Their hashes take about 4 MB. */
     private static final int KEYS_PER_CHECK = 1 << 18;
 
+    /** A step costs more than a lookup, but each row that a read finds is compared with all its keys. */
+    private static final int KEYS_PER_READ = 16;
+
     private final Lookup lookup;
-    private final Operation.Scan scan;
+    private final Operation.Scan ofOneKey;
+    private final Operation.Scan ofManyKeys;
+    private final List<Datum[]> unread = new ArrayList<>();
     private final KeyEncoder encoder;
     private final PrimaryAtMoment agreement;
     private final Basis basis;
@@ -37,7 +44,8 @@ public final class FoundRows {
 
     private FoundRows(Lookup lookup, PrimaryAtMoment agreement, Basis basis) {
         this.lookup = lookup;
-        this.scan = lookup.scan();
+        this.ofOneKey = lookup.scan(1);
+        this.ofManyKeys = lookup.scan(KEYS_PER_READ);
         this.encoder = KeyEncoder.ofPrimaryKey(lookup.table());
         this.agreement = agreement;
         this.basis = basis;
@@ -62,15 +70,27 @@ public final class FoundRows {
         return rows != null && rows.lookup.equals(lookup) ? rows : null;
     }
 
-    /** The read that must run before the write of one of the query's rows. */
-    public Operation.Read read(RowReader row, long nowMicros) {
+    /** Notes one of the query's rows. */
+    public void add(RowReader row) {
         Datum[] key = values(row, lookup.key());
         unchecked.add(encoder.ofValues(key).hash());
-        RowBuilder parameters = new RowBuilder();
-        for (Datum part : key) {
-            part.addTo(parameters);
+        unread.add(key);
+    }
+
+    /** The reads that must run before the writes of the rows that have been added since the last call. */
+    public List<Operation> takeReads(long nowMicros) {
+        List<Operation> reads = new ArrayList<>();
+        for (int first = 0; first < unread.size(); ) {
+            int keys = unread.size() - first < KEYS_PER_READ ? 1 : KEYS_PER_READ;
+            RowBuilder parameters = new RowBuilder();
+            unread.subList(first, first + keys).stream()
+                    .flatMap(Arrays::stream)
+                    .forEach(part -> part.addTo(parameters));
+            reads.add(new Operation.Read(keys == 1 ? ofOneKey : ofManyKeys, parameters.toBytes(), nowMicros, true));
+            first += keys;
         }
-        return new Operation.Read(scan, parameters.toBytes(), nowMicros, true);
+        unread.clear();
+        return reads;
     }
 
     /** Whether it is time for a {@link #check}, though more rows follow. */

@@ -94,15 +94,22 @@ record Lookup(TableDef table, List<Integer> key, BitSet columns) {
                 && given.containsAll(table.visiblePlaces());
     }
 
-    /** The read, whose parameters are the key. */
-    Operation.Scan scan() {
-        List<Expr> tests = new ArrayList<>();
-        for (int place : table.primaryKey()) {
-            Expr part = column(place);
-            tests.add(new Expr.Compare(Comparison.EQUAL, part, new Expr.Param(tests.size(), part.type())));
+    /** The read of so many keys, which are its parameters. */
+    Operation.Scan scan(int keys) {
+        List<Expr> alternatives = new ArrayList<>();
+        for (int parameter = 0; alternatives.size() < keys; ) {
+            List<Expr> tests = new ArrayList<>();
+            for (int place : table.primaryKey()) {
+                Expr part = column(place);
+                tests.add(new Expr.Compare(Comparison.EQUAL, part, new Expr.Param(parameter++, part.type())));
+            }
+            alternatives.add(Exprs.and(tests));
         }
         return new Operation.Scan(
-                table, Exprs.and(tests), columns.stream().mapToObj(this::column).toList(), Long.MAX_VALUE);
+                table,
+                Exprs.or(alternatives),
+                columns.stream().mapToObj(this::column).toList(),
+                Long.MAX_VALUE);
     }
 
     /** The same columns of every row. */

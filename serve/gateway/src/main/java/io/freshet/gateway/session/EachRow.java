@@ -31,8 +31,6 @@ final class EachRow {
     private final long nowMicros;
     private final List<RowBatch> returned = new ArrayList<>();
     private final RowBuilder builder = new RowBuilder();
-    /** They go ahead of the call's writes: only a run of one statement is sent, weighed and compiled once. */
-    private final List<Operation> lookups = new ArrayList<>();
 
     private final List<Operation> unsent = new ArrayList<>();
     private boolean started;
@@ -76,19 +74,19 @@ final class EachRow {
         started = true;
         unsentBytes += parameters.length;
         if (found != null) {
-            Operation.Read read = found.read(row, nowMicros);
-            unsentBytes += read.parameters().length;
-            lookups.add(read);
+            found.add(row);
         }
         unsent.add(new Operation.Change(write, parameters, nowMicros));
     }
 
     private CompletableFuture<Done> send() {
-        int firstWrite = lookups.size();
-        List<Operation> call = new ArrayList<>(lookups);
+        // Only a run of one statement is sent, weighed and compiled once, so all the reads go first.
+        List<Operation> call = new ArrayList<>(found == null ? List.of() : found.takeReads(nowMicros));
+        int firstWrite = call.size();
+        long bytes =
+                unsentBytes + call.stream().mapToLong(Operation::argumentBytes).sum();
         call.addAll(unsent);
-        long bytes = unsentBytes;
-        lookups.clear();
+
         unsent.clear();
         unsentBytes = 0;
         job.memory().add(bytes);
