@@ -80,5 +80,5 @@ This is Lumen at full size, on 32 vCPUs that ran nothing else. Each row is one r
 | `upgrade`, with the planning just moved off the loop | 131 ms | 0.45 s | 1.41 s | 4.3 s | 297 s |
 
 The raise took 4 s more, with a worst freshness of 0.35 s. Just the 24 views that call `round` were computed again. The worst second of the run was that of the controller's election.
-The driver waits 2 s after a lost connection, so the slowest commit probably lost two. That was not looked into.
+The driver waits 2 s after a lost connection, so the slowest commit probably lost two. [No fault was found](bugs/commit-is-slow-in-a-rolling-upgrade.md) in the cluster.
 A full-size run checks only 58 answers. The run at a fiftieth checked 7,145, with every view, and none was wrong.

@@ -11,6 +11,8 @@ Each is linear, and a batch of 1,000 views is one turn. The loop that did such w
 **Fix.** It was the third bug of its kind, so life no longer depends on the length of a turn. Each voter has a second loop (`BusySignal`). While the first is 100 ms late and still uses CPU time, that tells the other members so,
 and they count it as a pulse or an echo. A member that is paused, cut off or blocked sends nothing. Nor does one whose turn has lasted 5 s.
 
+The script then had no election. Each figure is one run on an overloaded machine, the first under the profiler.
+
 | option | verdict |
 | --- | --- |
 | Announce each kind of long work, as for huge rows | It must be foreseen, and it delays a real failover for seconds afterwards. |

@@ -48,6 +48,16 @@ class StoppedViewSimulationTest {
     }
 
     @Test
+    void itGoesOnThoughNoOtherViewWritesToItsShard() {
+        sql.catalog().views().stream()
+                .filter(view -> !view.name().equals("crossed"))
+                .forEach(view -> sql.run("DROP MATERIALIZED VIEW IF EXISTS " + view.name() + " CASCADE"));
+        sql.run("DELETE FROM a.ids WHERE id > 2");
+        sim.runFor(ofSeconds(70));
+        assertThat(sql.run(COUNT)).isEqualTo("64");
+    }
+
+    @Test
     void itDoesNotGoOnUnknownToTheControllerAndThenBack() {
         List<SimDisk.Copy> stopped =
                 stores.stream().map(store -> store.disk().copy()).toList();

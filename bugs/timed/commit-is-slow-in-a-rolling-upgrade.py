@@ -1,0 +1,57 @@
+"""A commit took 4.3 s in a rolling upgrade.
+
+Promise: P123 and P41, writes resume within 1 s.
+Steps: eight clients insert while 0.4.0 is upgraded. One that is let go sends its row again to the other gateway.
+Expected: no error but for those ends of sessions, so no row sent twice has landed twice, and no commit of over 1 s. It needs a quiet machine.
+"""
+
+import itertools
+import threading
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import psycopg
+from harness import Cluster, attempt, release, verdict
+
+cluster = Cluster("--sources", "a", "--workers", "2", memory_mb=5000, launcher=release("c3e0c946"))
+cluster.connect().execute(
+    "CREATE TABLE a.t (id int PRIMARY KEY); CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM a.t"
+)
+ids, ended, errors = itertools.count(), threading.Event(), []
+
+
+def connect(gateways):
+    while True:
+        with suppress(psycopg.OperationalError):
+            return cluster.connect(next(gateways))
+
+
+def write(client):
+    gateways = itertools.cycle((1, 2) if client % 2 else (2, 1))
+    db, slowest = connect(gateways), 0
+    while not ended.wait(0.01):
+        began, row = time.monotonic(), next(ids)
+        while error := attempt(db, f"INSERT INTO a.t VALUES ({row})"):
+            errors.append(error.split()[0])
+            if not db.closed:
+                break
+            db = connect(gateways)
+        slowest = max(slowest, time.monotonic() - began)
+    return slowest
+
+
+cluster.launcher = "./freshet"
+with ThreadPoolExecutor(8) as pool:
+    times = pool.map(write, range(8))
+    try:
+        cluster.freshet("restart")
+    finally:
+        ended.set()
+slowest = max(times)
+elections = sum(log.read_text().count("Elected leader") for log in cluster.dir.glob("logs/a-*.log")) - 1
+verdict(
+    slowest < 1 and set(errors) <= {"57P01", "broken"},
+    f"the slowest of {next(ids)} commits took {slowest:.2f} s, with {elections} elections and the errors {dict(Counter(errors))}",
+)
