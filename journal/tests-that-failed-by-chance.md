@@ -49,7 +49,20 @@ A third model seemed to lose hundreds of files. Its six copies were sharing thei
 `MemoryTest` once passed its minute for a read, at a load of 300 with three other jobs beside the check. The read waits for two million changes to views that have outgrown their store's memory.
 The same steps on `5a1436ff` and `270fa685`, side by side with one shard on the busy machine, took 42 to 49 s and 40 to 48 s, so nothing had become slower.
 The stores took 95 to 108 CPU seconds, which is about 17 µs for a change on each of three members. Thread dumps of a like load show one loop that looks each row up on disk.
-Looking a step's rows up together, off the loop, is the fix, and has not been tried. The test's limit stays.
+The test's limit stays.
+
+Three other threads now help to look a piece's rows up (`SpillingMap.addCounts`). That had been taken for the fix, and gains only 6 to 17%. The test's steps ran on the old and the new code side by side, on the busy machine, so these are no timings for a quiet one:
+
+| load | before | after |
+| --- | --- | --- |
+| 144 | 42.3 s | 39.9 s, under a profiler |
+| 102 | 52.0 s | 47.6 s |
+| 62 | 35.3 s | 30.8 s |
+| 58 | 39.1 s | 32.3 s |
+
+A follower's loop fell from 22 CPU seconds to 9, but the helpers took the other 13, and on a busy machine each process gets about one core. So the test can still fail there.
+Only less work would help. About a third of the loop's time, and many of the spills, go to summing a step's changes a second time (`Draft.Amendment`), though a step of that size is then not kept.
+Appending them to a file instead is untried. It would lose the history of a big step whose changes mostly cancel.
 
 ## Simulations that were taken for hung
 

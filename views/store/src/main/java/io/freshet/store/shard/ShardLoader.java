@@ -2,6 +2,7 @@ package io.freshet.store.shard;
 
 import io.freshet.core.Check;
 import io.freshet.core.storage.DiskMap;
+import io.freshet.runtime.Pool;
 import io.freshet.storage.MapPiece;
 import io.freshet.store.protocol.FencingToken;
 import io.freshet.store.protocol.Publishing;
@@ -28,15 +29,17 @@ import java.util.Objects;
 public final class ShardLoader {
     private final History.Limits limits;
     private final ShardListener listener;
+    private final Pool pool;
     private final Map<FencingToken, Timeline> timelines = new HashMap<>();
     private final List<ViewDelta> stepRows = new ArrayList<>();
     private List<DiskMap> onDisk = List.of();
     private Shard shard;
 
-    public ShardLoader(History.Limits limits, ShardListener listener) {
+    public ShardLoader(History.Limits limits, ShardListener listener, Pool pool) {
+        this.pool = pool;
         this.limits = limits;
         this.listener = listener;
-        this.shard = new Shard(limits, listener);
+        this.shard = new Shard(limits, listener, pool);
     }
 
     /** Takes the checkpoint's maps on disk, before any piece. */
@@ -61,7 +64,7 @@ public final class ShardLoader {
     private void load(CheckpointPart part) {
         switch (part) {
             case Header header ->
-                shard = new Shard(limits, listener, header.directory(), header.lastToken(), header.opening());
+                shard = new Shard(limits, listener, pool, header.directory(), header.lastToken(), header.opening());
             case SavedTimeline saved -> timelines.put(saved.token(), new Timeline(saved.token(), saved.evicted()));
             case SavedView saved -> loadView(saved);
             case CheckpointPart.Contents(long view, MapPiece piece) ->
@@ -89,7 +92,7 @@ public final class ShardLoader {
         Lease lease = new Lease(timeline(holder.token()), holder.run(), holder.rank(), saved.moment());
         lease.count(holder.progress(), saved.uses() - holder.progress());
         if (saved.staging() != null) {
-            lease.setStaging(new Staging(saved.staging().mark(), saved.stagedPieces(), limits.maxStepBytes()));
+            lease.setStaging(new Staging(saved.staging().mark(), saved.stagedPieces(), limits.maxStepBytes(), pool));
         }
         shard.leases()
                 .install(

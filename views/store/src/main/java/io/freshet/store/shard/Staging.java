@@ -2,6 +2,7 @@ package io.freshet.store.shard;
 
 import io.freshet.core.Frontier;
 import io.freshet.core.row.RowBatch;
+import io.freshet.runtime.Pool;
 import io.freshet.storage.MapOwner;
 import io.freshet.storage.SpillingMap;
 import io.freshet.store.protocol.Command;
@@ -24,6 +25,7 @@ final class Staging implements MapOwner {
     private final Mark mark;
     private final Map<StoredView, Draft> drafts = new LinkedHashMap<>();
     private final long maxKeptBytes;
+    private final Pool pool;
     private long addedBytes;
     private int pieces;
     private boolean repeats;
@@ -42,7 +44,8 @@ final class Staging implements MapOwner {
      */
     record Installed(List<ViewDelta> deltas, boolean repeats, List<StoredView> unkept) {}
 
-    Staging(Mark mark, int pieces, long maxKeptBytes) {
+    Staging(Mark mark, int pieces, long maxKeptBytes, Pool pool) {
+        this.pool = pool;
         this.maxKeptBytes = maxKeptBytes;
         this.mark = mark;
         this.pieces = pieces;
@@ -68,7 +71,7 @@ final class Staging implements MapOwner {
     void add(StoredView view, RowBatch rows, boolean mayRepeat) {
         addedBytes += rows.byteSize();
         repeats |= mayRepeat && !mark.replace();
-        draftOf(view).add(rows, addedBytes > maxKeptBytes);
+        draftOf(view).add(rows, addedBytes > maxKeptBytes, pool);
     }
 
     /** The first of the batches that the view's changes will be kept as, if a mirror has to add those up. */
