@@ -8,4 +8,4 @@ Script: `promise/read-only-block-gets-72000-for-a-moment-that-is-gone`. Found by
 
 **Fix.** Each reader of the replicas names its error. A transaction's moment that is gone is a conflict, for a built-in source too. It cost nothing.
 
-**Test.** Only the script, which lets the log expire. Its first form ran a `RESYNC`, after which the moment was still kept.
+**Test.** `DdlAndMomentsSimulationTest.aMomentThatItsSourceNoLongerKeepsIsAConflict`, and the script, which lets the log expire. Its first form ran a `RESYNC`, after which the moment was still kept.

@@ -2,6 +2,7 @@ package io.freshet.e2e.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +38,28 @@ class DdlAndMomentsSimulationTest {
         assertThat(reader.run(SUM).state()).isEqualTo("40001");
         reader.run("ROLLBACK");
         assertThat(reader.run("BEGIN READ ONLY; " + SUM).succeeded()).isTrue();
+    }
+
+    @Test
+    void aMomentThatItsSourceNoLongerKeepsIsAConflict() {
+        Scenario forgetful = new Scenario(
+                1,
+                1,
+                config -> config.withSetting("source.retention_seconds", 1)
+                        .withSetting("source.retention_bytes", 20_000)
+                        .withSetting("source.window_bytes", 50_000));
+        forgetful.loaded = false;
+        SqlGateways sql = new SqlGateways(forgetful);
+        sql.run(MAKE);
+        SqlClient client = SqlClient.patient(forgetful.sim, sql, "gateway-1");
+        assertThat(client.run("BEGIN READ ONLY; " + SUM).value()).isEqualTo("5");
+        for (int round = 1; round <= 20; round++) {
+            sql.run("INSERT INTO a.loaded SELECT %d000 + n, n FROM generate_series(1, 999) n".formatted(round));
+            forgetful.sim.runFor(Duration.ofSeconds(1));
+        }
+        SqlClient.Answer answer = client.run(SUM);
+        assertThat(answer.message()).contains("no longer keeps");
+        assertThat(answer.state()).isEqualTo("40001");
     }
 
     @Test
