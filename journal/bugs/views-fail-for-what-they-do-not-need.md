@@ -27,7 +27,7 @@ Two tests in `RenewalTest` failed before, and `aSubqueryThatMayCountMayNot` hold
 **Any constant `NULL`.** The first rule has since been given `LIKE` and its kin. It also binds the other side apart, so that whatever folds to `NULL` counts, such as `nullif(1, 1)`. See `RenewalTest.aComparisonWithNullMayNameWhatHasBeenDroppedThoughThePlanChanges`.
 
 **What remains.** Where only the second rule applies, as for `coalesce((SELECT ...) + NULL, 1)`, a view whose plan differs for another reason still fails with `55000` until it is replaced.
-There the lost type can change the answer. Accepting a plan on which all guessed types agree was weighed, and not built: the true type may be none of them.
+`promise/upgrade-fails-a-view-whose-lost-subquery-has-no-type` shows it. There the lost type can change the answer. Accepting a plan on which all guessed types agree was weighed, and not built: the true type may be none of them.
 
 **Later.** `coalesce((SELECT ...) + NULL, 1) = id` and `((SELECT ...) + NULL) IS NULL` still failed, since `NULL + NULL` has no type (`upgrade-fails-a-view-with-a-subquery-deep-beside-a-null`).
 Numbers, times and intervals are now tried in turn after all, but only under the second rule. A wrong type that mattered would give another plan than the stored one.
