@@ -2,6 +2,7 @@ package io.freshet.postgres.feed;
 
 import io.freshet.connect.api.ReusedPositions;
 import io.freshet.connect.api.Standing;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * what the servers say after the reader has come can tell whether it is of the history that views show.
  */
 final class HistoryChecks {
+    private static final Duration LOOK_AGAIN = Duration.ofMillis(250);
+
     private final Servers servers;
     private final Supplier<Standing> log;
     private final BlockingQueue<Consumer<@Nullable ReusedPositions>> waiting = new LinkedBlockingQueue<>();
@@ -35,10 +38,10 @@ final class HistoryChecks {
             List<Consumer<@Nullable ReusedPositions>> answers = new ArrayList<>();
             answers.add(waiting.take());
             waiting.drainTo(answers);
-            Survey survey = servers.findPrimary();
+            Survey survey = survey();
             Standing standing = log.get();
             Provenance origin = Provenance.of(standing);
-            if (survey != null && origin != null && (standing.stop() != null || !mayBeRestored(survey, origin))) {
+            if (origin != null && (standing.stop() != null || !mayBeRestored(survey, origin))) {
                 long shared = mayBeRestored(survey, origin) ? 0 : shared(survey, origin);
                 ReusedPositions reused = shared < standing.head()
                         ? new ReusedPositions(shared, standing.head()).and(origin.reused())
@@ -46,6 +49,15 @@ final class HistoryChecks {
                 answers.forEach(answer -> answer.accept(reused));
             }
         }
+    }
+
+    private Survey survey() throws InterruptedException {
+        Survey survey = servers.findPrimary();
+        while (survey == null) {
+            Thread.sleep(LOOK_AGAIN);
+            survey = servers.findPrimary();
+        }
+        return survey;
     }
 
     /** A restore keeps its timeline, and doesn't say from where. */

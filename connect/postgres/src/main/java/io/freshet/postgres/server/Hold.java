@@ -225,10 +225,11 @@ public record Hold(PostgresSourceDef source, long owner) {
                     "permission denied for table " + String.join(", ", forbidden),
                     SqlState.INSUFFICIENT_PRIVILEGE.code());
         }
+        primary.execute(PATIENCE);
         if (!primary.all(IS_SPLIT.formatted(schema(), tables), _ -> true).isEmpty()) {
             takeOver(primary);
         }
-        boolean isNew = !primary.one(PATIENCE + "; SELECT " + isInstalled(), row -> row.getBoolean(1));
+        boolean isNew = !primary.one("SELECT " + isInstalled(), row -> row.getBoolean(1));
         primary.execute("BEGIN; " + GATE.formatted(schema(), removal()));
         if (primary.one("SELECT " + sequence() + " IS NULL", row -> row.getBoolean(1))) {
             primary.execute("CREATE SEQUENCE " + schema() + ".armed");

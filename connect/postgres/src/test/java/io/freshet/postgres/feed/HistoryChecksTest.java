@@ -52,13 +52,9 @@ class HistoryChecksTest {
         }
     }
 
-    /** It asks again as a gateway does. The first answer counts. */
     private static ReusedPositions check(HistoryChecks checks) throws Exception {
         CompletableFuture<ReusedPositions> answer = new CompletableFuture<>();
-        for (int tries = 0; tries < 240 && !answer.isDone(); tries++) {
-            checks.add(answer::complete);
-            Thread.sleep(Duration.ofMillis(250));
-        }
+        checks.add(answer::complete);
         return answer.get(2, TimeUnit.MINUTES);
     }
 

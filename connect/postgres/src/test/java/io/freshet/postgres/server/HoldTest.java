@@ -256,6 +256,28 @@ class HoldTest {
     }
 
     @Test
+    void aTakeoverGivesWayToATransactionThatHasPassedTheGate() throws Exception {
+        Hold hold = holdFor("yielding_source");
+        PostgresServer postgres = PostgresServer.shared();
+        try (Session session = new Session(postgres.newDatabase(), _ -> {})) {
+            String database = session.one("SELECT current_database()", row -> row.getString(1));
+            session.execute("""
+                    CREATE ROLE yielding_source; CREATE ROLE yielding_third;
+                    CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE t""");
+            Layout layout = Publication.describe(session, "p").layout();
+            hold.install(session, layout);
+            String function = session.one("SELECT tgfoid::regproc FROM pg_trigger", row -> row.getString(1));
+            session.execute("ALTER FUNCTION " + function + " OWNER TO yielding_third");
+            session.execute("BEGIN; LOCK " + hold.schema() + ".gate IN ROW SHARE MODE");
+
+            try (Session installer = new Session(DriverManager.getConnection(postgres.jdbcUrl(database)), _ -> {})) {
+                installer.execute("SET statement_timeout = '1min'");
+                assertThatThrownBy(() -> hold.install(installer, layout)).hasMessageContaining("lock timeout");
+            }
+        }
+    }
+
+    @Test
     void writesPassWhenTheFunctionsGoToARoleThatCannotReachTheGate() throws Exception {
         Hold hold = holdFor("left_source");
         try (Session session = new Session(PostgresServer.shared().newDatabase(), _ -> {})) {
