@@ -118,4 +118,6 @@ One cluster makes under three a second however many lanes it has, so long runs u
 At a load of 220, three of five clusters failed 12 sequences in their first rounds. No row was wrong: `CREATE MATERIALIZED VIEW` gave an error, which the test's report left out. Just those three had elected a controller while their gateways stood still for 4 to 6 s,
 so it was probably `57P03` or `40003`. An earlier profile had shown gateways collecting garbage while each of many such statements checked the same ICU collation. Now one checks it, and the others wait. The test names the error, and repeats a definition after those two, as clients are told to.
 
-The count fell short: 4,640 new sequences passed in whole runs, with seeds from 1,000,000, all at `5a1436ff`. Two more failed in that way at a load of 280, on the same commit. No long run has been made since the two changes.
+The count fell short: 4,640 new sequences passed in whole runs, with seeds from 1,000,000, all at `5a1436ff`. Two more failed in that way at a load of 280, on the same commit.
+
+The test no longer repeats a definition. At `220415ff`, 1,320 sequences with seeds from 100,000 passed, in nine runs that ended at loads of 85 to 194. None failed. They had 33 promotions. That is still short of ten thousand.
