@@ -1,6 +1,6 @@
 # Literals sorted by bytes beside a built-in table
 
-**Found by** a model testing SQL beside PostgreSQL. It has no script.
+Script: `wrong/literals-sort-by-bytes-beside-a-built-in-table.py`. **Found by** a model testing SQL beside PostgreSQL.
 
 **How it showed.** Literals, in a statement or in a plain view that reads nothing, had a followed database's collation beside one of its tables, and `C` once a built-in table was joined too.
 
