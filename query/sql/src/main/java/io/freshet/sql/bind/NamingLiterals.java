@@ -8,6 +8,7 @@ import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.PostgresCatalog;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeDetail;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.function.Identifiers;
 import io.freshet.expr.resolve.Resolver;
@@ -129,9 +130,11 @@ final class NamingLiterals {
     private Optional<String> currentType(String text) {
         try {
             TypeName name = Parser.parseType(text);
-            return context.databases
-                    .presentName(name, context.databases.type(name))
-                    .map(now -> now + (name.array() ? "[]" : ""));
+            // The catalogs list an enum in public, unless an earlier source has one of its name.
+            return context.databases.type(name).scalar().detail() instanceof TypeDetail.Enumeration now
+                            && !now.name().equals(name.lastName())
+                    ? Optional.of(new QualifiedName(Catalog.PUBLIC, now.name()).quoted() + (name.array() ? "[]" : ""))
+                    : Optional.empty();
         } catch (SqlException _) {
             // The catalogs know more types than a query can compute with.
             return Optional.empty();
