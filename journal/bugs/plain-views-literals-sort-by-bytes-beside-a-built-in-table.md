@@ -11,3 +11,6 @@ Script: `wrong/literals-sort-by-bytes-beside-a-built-in-table.py`. **Found by** 
 **First attempt.** Binding a plain view for the followed sources alone. That left the statement's own literals.
 
 **Test.** `FollowedMeaningsTest.besideBothKindsOfTableOnlyTextFromTheBuiltInOneIsInC`. **Cost.** Materialized views over both kinds of table may be computed again after the raise.
+
+**A regression.** After an upgrade, replacing such a plain view by its own text gave `42P16`, since its stored columns had the earlier collation. The developer found that.
+A replacement may now have the types that the old query gives today (`aPlainViewCanBeReplacedByItselfThoughItsLiteralsHaveAnotherCollation`).

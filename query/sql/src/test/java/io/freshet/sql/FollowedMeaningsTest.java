@@ -1,6 +1,7 @@
 package io.freshet.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.core.Check;
@@ -309,6 +310,16 @@ class FollowedMeaningsTest {
 
         assertThat(altered.outcome("UPDATE s.t SET e = late(id) + 1")).isEqualTo("0A000");
         assertThat(altered.outcome("UPDATE s.t SET f = late(id) + 1")).isEqualTo("ok");
+    }
+
+    @Test
+    void aPlainViewCanBeReplacedByItselfThoughItsLiteralsHaveAnotherCollation() {
+        String definition = "CREATE OR REPLACE VIEW labelled AS SELECT 'a' AS label FROM shop.orders";
+        follow(LABELS, 1, null);
+        run(definition);
+        follow(LABELS, 1, Collations.named("en-x-icu").orElseThrow());
+
+        assertThatCode(() -> run(definition)).doesNotThrowAnyException();
     }
 
     private void run(String definitions) {

@@ -25,6 +25,7 @@ import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Effect;
 import io.freshet.sql.bound.SessionCall;
 import io.freshet.sql.rel.Lists;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -71,7 +72,9 @@ final class InlinedBinder {
         }
         List<ColumnDef> columns = DefinitionBinder.columns(rows.names().fields(), create.columns());
         if (replaced != null) {
-            requireKept(catalog.columnsOf(id), columns);
+            List<ColumnDef> stored = catalog.columnsOf(id);
+            boolean keepsTypes = Collections.indexOfSubList(ColumnDef.types(columns), ColumnDef.types(stored)) == 0;
+            requireKept(keepsTypes ? stored : presentColumns(id), columns);
         }
         InlinedQuery query = stored(
                 create.text(),
@@ -88,6 +91,20 @@ final class InlinedBinder {
                 SparedView.named(name, context)
                         .map(old -> old.giveWay(view, creation))
                         .orElse(creation));
+    }
+
+    /** What a view's query gives today. An upgrade may have changed a column's collation or length since it was stored. */
+    private List<ColumnDef> presentColumns(long id) {
+        InlinedDef.PlainView view = (InlinedDef.PlainView) catalog.inlined(id).orElseThrow();
+        try {
+            return Context.bind(
+                    context.environment,
+                    List.of(),
+                    0,
+                    alone -> Lists.map(new PlainViews(alone).scan(view).names().fields(), Field::toColumn));
+        } catch (SqlException _) {
+            return view.columns();
+        }
     }
 
     /** As in PostgreSQL, a view can only gain columns, at its end. */
