@@ -22,5 +22,5 @@ Script: `wrong/gateway-goes-by-a-view-whose-drop-uncovered-a-namesake`. Found by
 
 **Test.** `norByOneThatHidAnotherOrIsHiddenNow`.
 
-**Cost.** Such a drop waits as a swap does. Tables get no mark, since they must stay usable without the controller. So a gateway that is cut off with its shard can still show a view that a table now hides, or read a table that something else does.
+**Cost.** Such a drop waits as a swap does, and so do its namesakes' readers, even by a full name (`promise/drop-in-another-schema-makes-a-qualified-name-unreadable`, open). Tables get no mark, since they must stay usable without the controller. So a gateway that is cut off with its shard can still show a view that a table now hides, or read a table that something else does.
 A followed table's arrival counts for nothing. **Open:** `wrong/cut-off-gateway-uses-a-table-that-a-namesake-hides`, for which no fix has been tried. The new name could wait until all gateways have heard.

@@ -19,3 +19,6 @@ Script: `wrong/new-meanings-show-apart-before-the-raise`. Found by a model readi
 **Cost**, until the raise. A statement that uses such a function waits for the fill, and gives `57P03` after 5 s. A swap takes one more change of the catalog, and holds up other DDL for 4.5 s if a gateway is away.
 
 **Left.** A gateway that answers the roll call shows the old view until it has heard of the swap too, or that view takes a step. It is an instant, unless the gateway is cut off just then.
+
+**Open.** A model testing these fixes found two gaps, and no fix has been tried. A repeatable block's moment can be from before the switch, though the wait goes by the latest catalog (`wrong/repeatable-block-mixes-a-functions-meanings-before-the-raise`).
+And owners are compared only at the swap, and grants never (`security/dependents-go-by-the-copys-rights-after-a-swap-before-the-raise`).

@@ -12,4 +12,4 @@ Script: `wrong/swap-before-the-raise-still-passes-dependents-on`. Found by a mod
 
 **Test.** `RenewalTest.laterTradesAndDropsDoNotHideAnEarlierReleasesTrade`, which needs the new class.
 
-**Cost.** The refusal also meets a third identical view that has dependents. If a gateway of 0.4.0 made both swaps, nothing records the first.
+**Cost.** The refusal also meets a third identical view that has dependents, which is open as `promise/swap-before-the-raise-blocks-the-drop-of-a-lookalike`. If a gateway of 0.4.0 made both swaps, nothing records the first.
