@@ -22,7 +22,19 @@ For an open bug, it may be a commit at which the script was listed as open and n
 
 These verdicts replace those in the tables below, which end at P126. A later promise that isn't named here is not checked, and one that an [open bug](../bugs/open.txt) names is broken.
 
-A model that had not written the code recorded four runs at `36533a54`, with 54,500 commits and 73 faults, most of them pauses. They had a restore, key ranges, migrations, serial keys, upserts from views and proxies.
+A model that had not written the code recorded two runs at `220415ff`, with 20,500 commits and 17 faults, and probed other promises directly, often for one clause only. Its cores were saturated, so it judged no time limit.
+
+| verdict | promises | evidence |
+| --- | --- | --- |
+| held | P1, P3, P4, P5, P6, P8, P9, P10, P11, P12, P13, P14, P15, P16, P17, P18, P19, P21, P22, P23, P24, P25, P26, P27, P29, P30, P31, P36, P42, P43, P44, P46, P47, P48, P49, P50, P51, P55, P57, P59, P60, P61, P63, P64, P65, P69, P70, P74, P75, P76, P77, P78, P79, P82, P83, P85, P86, P88, P91, P92, P95, P96, P97, P99, P100, P101, P102, P103, P106, P107, P108, P109, P113, P114, P116, P117, P119, P120, P122, P123, P124, P125, P126, P127, P128, P129, P130, P131, P133, P134, P135, P136, P137, P138, P140, P149, P150, P154, P156, P157, P160, P161, P162, P163, P167, P168, P169, P170, P173, P174, P175, P177, P178, P179, P180, P182, P184, P186, P187, P189, P190, P191, P192, P193, P196, P197, P198, P199, P200, P201, P203, P204, P205, P206, P207, P208, P209, P210, P217, P218, P219, P220, P221, P222, P223, P224, P225, P226, P227, P228, P229, P230, P231, P237, P238, P240, P248, P249, P250, P251, P253, P254, P255, P256 | The records and the probes. |
+| **broken** | P28 | An abandoned `INSERT` landed after a `DELETE` that found nothing. |
+| **broken** | P39 | Creating functions among many schemas stalled every view. |
+| **broken** | P104, P110 | A gateway went by a view whose drop had uncovered a namesake. |
+| **broken** | P147 | A repeatable block got a limit's error from a later row. |
+| **broken** | P132 | A voter on another source's folder stopped, but had changed that folder's last log file. |
+| **broken** | P2, P32, P41, P45, P66, P67, P68, P71, P72, P73, P80, P81, P84, P89, P93, P115, P118, P141, P194, P195, P260 | Bugs that were open then, and were not run again. |
+
+Where that record says nothing, the one before it stands. Another such model recorded four runs at `36533a54`, with 54,500 commits and 73 faults, most of them pauses. They had a restore, key ranges, migrations, serial keys, upserts from views and proxies.
 It also probed other promises directly, often for one clause only. Its cores were saturated, so it judged no time limit. It tried no clocks, rolling restart or revocation under faults.
 
 | verdict | promises | evidence |
@@ -35,7 +47,7 @@ It also probed other promises directly, often for one clause only. Its cores wer
 | **broken** | P71 | A function in a `ROLLUP` gave other subtotals than PostgreSQL. |
 | **broken** | P1, P2, P7, P20, P30, P32, P39, P41, P43, P45, P50, P63, P66, P73, P80, P87, P89, P93, P96, P124, P141, P162, P189, P197, P212, P252, P260 | Bugs that were open then, and were not run again. |
 
-Those bugs have pages in [bugs/](bugs). No such record has been made since their fixes. An earlier one, at `4070820b`, had broken P19, P24, P28, P48, P89, P104 and P113.
+Those bugs have pages in [bugs/](bugs). No record has been made since the fixes of those found at `220415ff`. An earlier one, at `4070820b`, had broken P19, P24, P28, P48, P89, P104 and P113.
 
 ## Durability and exactly once
 
