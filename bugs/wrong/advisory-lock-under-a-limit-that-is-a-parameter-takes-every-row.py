@@ -5,11 +5,12 @@ Steps: two sessions claim 2 of 20 jobs each, by WITH c AS (SELECT ... WHERE pg_t
 BUG_CONTROL=1 writes the number out. Expected: as in PostgreSQL, each gets two jobs, and there are 4 locks.
 Got: the first holds all 20, of which it knows two, and the second gets no job. Release 0.4.0 refuses these queries.
 Cause: such a limit is bound as a filter over numbered rows (Selection.byNumber), and ActingCalls.underLimits knows only a constant one.
+Now only the last form differs: it is refused.
 """
 
 import os
 
-from harness import Cluster, Postgres, verdict
+from harness import Cluster, Postgres, attempt, verdict
 
 TRY = "SELECT id FROM a.jobs WHERE pg_try_advisory_lock(id)"
 QUERIES = [
@@ -25,7 +26,8 @@ def claim(server, query):
     if os.environ.get("BUG_CONTROL"):
         query, parameters = query.replace("(SELECT %s)", "2").replace("%s", "2"), None
     sessions = server.connect(), server.connect()
-    jobs = [len(each.execute(query, parameters).fetchall()) for each in sessions]
+    outcomes = [attempt(each, query, parameters) for each in sessions]
+    jobs = [got[:5] if isinstance(got, str) else len(got) for got in outcomes]
     [locks] = sessions[0].execute("SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'").fetchone()
     for each in sessions:
         each.execute("SELECT pg_advisory_unlock_all()")

@@ -1,6 +1,7 @@
 package io.freshet.gateway.statement;
 
 import io.freshet.core.SqlException;
+import io.freshet.expr.Comparison;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
@@ -129,11 +130,58 @@ final class ActingCalls {
 
     private Plan underLimits(Plan node) {
         Plan plan = node.mapInputs(this::underLimits);
-        if (!(plan instanceof Plan.TopK top) || top.limit() == Plan.TopK.NO_LIMIT) {
-            return plan;
+        return switch (plan) {
+            case Plan.TopK top
+            when top.limit() != Plan.TopK.NO_LIMIT -> under(top, Exprs.int8(top.offset()), Exprs.int8(top.limit()));
+            case Plan.Filter(Plan input, Expr predicate) ->
+                Exprs.conjuncts(predicate).stream()
+                        .filter(ActingCalls::isLimit)
+                        .findFirst()
+                        .<Plan>map(limit -> new Plan.Filter(underCount(input, limit), predicate))
+                        .orElse(plan);
+            default -> plan;
+        };
+    }
+
+    /** A LIMIT that is no constant is bound as {@code number - offset <= coalesce(limit, none)}, over numbered rows. */
+    private static boolean isLimit(Expr test) {
+        return test instanceof Expr.Compare(Comparison operator, Expr place, Expr.Coalesce most)
+                && operator == Comparison.LESS_OR_EQUAL
+                && place.children().size() == 2
+                && most.children().getLast().equals(Exprs.int8(Plan.TopK.NO_LIMIT));
+    }
+
+    private Plan underCount(Plan rows, Expr test) {
+        if (rows instanceof Plan.Project(Plan input, List<Expr> outputs)) {
+            return new Plan.Project(underCount(input, Exprs.substitute(test, outputs)), outputs);
         }
-        Plan first =
-                lazily(top.input(), top.partition(), top.order(), Exprs.int8(top.offset()), Exprs.int8(top.limit()));
+        Expr place = test.children().getFirst();
+        Expr offset = place.children().getLast();
+        Expr limit = test.children().getLast().children().getFirst();
+        if (rows instanceof Plan.TopK top
+                && top.numbered()
+                && place.children().getFirst().equals(columnsOf(top).getLast())
+                && Exprs.columns(offset).isEmpty()
+                && Exprs.columns(limit).isEmpty()) {
+            return under(top, offset, limit);
+        }
+        if (!limit.equals(Exprs.nullOf(SqlType.INT8)) && numbersRowsThatWait(rows)) {
+            throw SqlException.unsupported(
+                    "an advisory lock in a condition, under a LIMIT or OFFSET that is a subquery,");
+        }
+        return rows;
+    }
+
+    private static boolean numbersRowsThatWait(Plan plan) {
+        if (plan instanceof Plan.TopK top) {
+            Hoisted rows = Hoisted.of(top.input());
+            return rows.waits(rows.condition());
+        }
+        return !plan.inputs().isEmpty() && numbersRowsThatWait(plan.inputs().getFirst());
+    }
+
+    private Plan under(Plan.TopK top, Expr offset, Expr limit) {
+        Plan first = lazily(top.input(), top.partition(), top.order(), offset, limit);
         return first.equals(top.input())
                         || !knownPartOf(top.order(), Hoisted.of(top.input())).equals(top.order())
                 ? top.mapInputs(_ -> first)
