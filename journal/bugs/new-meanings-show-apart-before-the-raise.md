@@ -17,6 +17,7 @@ Script: `wrong/new-meanings-show-apart-before-the-raise`. Found by a model readi
 **Test.** `RenewalTest.aFunctionIsAheadUntilItsUsersHaveSwitched` and `CatalogDeskTest.aChangeThatNoGatewayMayMissKeepsItsTurnAndIsRefusedWhileOneIsAway`, which need the new code. The owners have only the script.
 
 **Cost**, until the raise. A statement that uses such a function waits for the fill, and gives `57P03` after 5 s. A swap takes one more change of the catalog, and holds up other DDL for 4.5 s if a gateway is away.
+At first it held up the controller's own changes too, and so the readers of a view that was switching (`promise/refused-swaps-keep-another-view-unreadable-before-the-raise`, found by a model testing the fix). Those now pass it.
 
 **Left.** A gateway that answers the roll call shows the old view until it has heard of the swap too, or that view takes a step. It is an instant, unless the gateway is cut off just then.
 

@@ -57,6 +57,7 @@ final class CatalogDesk {
     private final RollCall rollCall;
     private final Deque<Turn> waiting = new ArrayDeque<>();
     private boolean isChanging;
+    private boolean isCallingRoll;
 
     CatalogDesk(
             ControllerState state, long limitBytes, BiConsumer<Command, Consumer<Effect>> proposer, RollCall rollCall) {
@@ -179,8 +180,16 @@ final class CatalogDesk {
     }
 
     private void proceed() {
-        while (!isChanging && !waiting.isEmpty()) {
-            Turn turn = waiting.remove();
+        while (!isChanging) {
+            Turn turn = waiting.stream()
+                    .filter(each -> !isCallingRoll || each.refusal == null)
+                    .findFirst()
+                    .orElse(null);
+            if (turn == null) {
+                return;
+            }
+
+            waiting.remove(turn);
             Command.CommitCatalog command = turn.command.get();
             CatalogDelta delta = command.delta();
             isChanging = delta != null;
@@ -200,16 +209,22 @@ final class CatalogDesk {
         }
     }
 
-    /** Gateways answer each new version, so an empty change asks them. The turn is kept, so that no later change overtakes this one. */
+    /**
+     * Gateways answer each new version, so an empty change asks them. No client's later change overtakes this one meanwhile. The
+     * controller's own do, since readers may be waiting for them.
+     */
     private void callRoll(Turn turn, Function<SqlError, Command.CommitCatalog> refusal) {
-        proposer.accept(
-                commandFor(List.of(), null, state.catalog()),
-                _ -> rollCall.take(state.catalog().version(), absent -> {
-                    waiting.addFirst(new Turn(
-                            absent.isEmpty() ? turn.command : () -> refusal.apply(missedBy(absent)), turn.then, null));
-                    isChanging = false;
-                    proceed();
-                }));
+        isCallingRoll = true;
+        proposer.accept(commandFor(List.of(), null, state.catalog()), _ -> {
+            rollCall.take(state.catalog().version(), absent -> {
+                waiting.addFirst(new Turn(
+                        absent.isEmpty() ? turn.command : () -> refusal.apply(missedBy(absent)), turn.then, null));
+                isCallingRoll = false;
+                proceed();
+            });
+            isChanging = false;
+            proceed();
+        });
     }
 
     private static SqlError missedBy(List<String> gateways) {

@@ -96,6 +96,13 @@ class CatalogDeskTest {
         commit();
         assertThat(replies).isEmpty();
 
+        long version = state.catalog().version();
+        desk.change(List.of(), () -> {});
+        commit();
+        assertThat(state.catalog().version())
+                .as("after the controller's own change")
+                .isEqualTo(version + 1);
+
         rollCalls.removeFirst().accept(List.of("gateway-2"));
         commit();
         assertThat(state.catalog().tables()).extracting(TableDef::id).containsExactly(1L);
