@@ -51,7 +51,7 @@ The same steps on `5a1436ff` and `270fa685`, side by side with one shard on the 
 The stores took 95 to 108 CPU seconds, which is about 17 µs for a change on each of three members. Thread dumps of a like load show one loop that looks each row up on disk.
 The test's limit stays.
 
-Three other threads now help to look a piece's rows up (`SpillingMap.addCounts`). That had been taken for the fix, and gains only 6 to 17%. The test's steps ran on the old and the new code side by side, on the busy machine, so these are no timings for a quiet one:
+In `90d2f1a5`, three other threads helped to look a piece's rows up. That had been taken for the fix, and gained only 6 to 17%, which is too little for threads in the store. It was undone. The test's steps ran on the old and the new code side by side, on the busy machine, so these are no timings for a quiet one:
 
 | load | before | after |
 | --- | --- | --- |

@@ -1,20 +1,16 @@
 package io.freshet.storage;
 
 import io.freshet.core.Check;
-import io.freshet.core.row.RowBatch;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.core.storage.Filler;
 import io.freshet.core.storage.PackedPages;
-import io.freshet.core.storage.RowCounts;
 import io.freshet.core.storage.RowMap;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Pool;
-import io.freshet.runtime.SideBySide;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.disk.DiskException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -30,9 +26,6 @@ public final class SpillingMap implements RowMap {
     private static final int MOST_MOVED_ENTRIES = 100_000;
 
     private static final int LEAST_GROWTH = 4;
-
-    private static final int LOOKUPS_A_TURN = 128;
-    private static final int LOOKUP_HELPERS = 3;
 
     private RowMap rows;
     private long reservedBytes;
@@ -142,35 +135,6 @@ public final class SpillingMap implements RowMap {
     @Override
     public long addCount(long place, Slice key, long diff) {
         return lower == null ? rows.addCount(place, key, diff) : RowMap.super.addCount(place, key, diff);
-    }
-
-    /** Does as {@link #addCount} for each row, and gives the new counts. Other threads help to look the rows up on disk. */
-    public long[] addCounts(RowBatch batch, Pool pool) {
-        Lower below = Check.notNull(lower, "a spilled map's lower part");
-        List<Slice> keys = new ArrayList<>(batch.size());
-        long[] counts = new long[batch.size()];
-        for (RowBatch.Cursor row = batch.cursor(); row.next(); ) {
-            counts[keys.size()] = row.diff();
-            keys.add(Slice.of(row));
-        }
-        RowMapView under = new MapImage(below.frozen, below.spilled, below.floor, 0, 0);
-        @Nullable Slice[] found = new @Nullable Slice[counts.length];
-        SideBySide.run(pool, LOOKUP_HELPERS, Math.ceilDiv(found.length, LOOKUPS_A_TURN), turn -> {
-            for (int i = turn * LOOKUPS_A_TURN; i < Math.min(found.length, (turn + 1) * LOOKUPS_A_TURN); i++) {
-                found[i] = under.get(keys.get(i));
-            }
-        });
-        for (int i = 0; i < counts.length; i++) {
-            // A row may come twice, so the top layer is asked only now.
-            Slice key = keys.get(i);
-            Slice present = rows.get(key);
-            if (present == null && found[i] != null && below.removed.get(key) == null) {
-                present = found[i];
-            }
-            counts[i] = Math.addExact(counts[i], present == null ? 0 : RowCounts.decode(present));
-            replace(key, present, counts[i] == 0 ? null : RowCounts.encode(counts[i]));
-        }
-        return counts;
     }
 
     /** Puts or removes an entry whose present value the caller knows, which saves looking for it on disk. */

@@ -3,14 +3,11 @@ package io.freshet.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.DiskMap;
-import io.freshet.core.storage.RowMap;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
 import io.freshet.runtime.Env;
-import io.freshet.runtime.Pool;
 import io.freshet.sim.SimClusters;
 import io.freshet.sim.Simulation;
 import java.time.Duration;
@@ -20,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.ForkJoinPool;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,42 +63,6 @@ class SpillingMapTest {
         sim.runFor(Duration.ofSeconds(2));
         assertThat(copies.stream().mapToLong(copy -> copy.map.heapBytes()).sum())
                 .isLessThanOrEqualTo(MEMORY_BYTES);
-    }
-
-    @Test
-    void countsThatOtherThreadsLookUpAreThoseOfAMapInMemory() {
-        start(8);
-        Pool threads = new Pool() {
-            @Override
-            public int threads() {
-                return 4;
-            }
-
-            @Override
-            public void execute(Priority priority, Runnable task) {
-                ForkJoinPool.commonPool().execute(task);
-            }
-        };
-        Random random = new Random(8);
-        SpillingMap map = copies.getFirst().map;
-        var _ = map.freeze();
-        RowMap model = RowMap.inMemory();
-        for (int round = 0; round < 60; round++) {
-            RowBatch.Builder batch = RowBatch.builder();
-            long[] expected = new long[random.nextInt(1000)];
-            for (int i = 0; i < expected.length; i++) {
-                RowBuilder row = new RowBuilder().addWord(random.nextInt(KEYS));
-                long diff = random.nextBoolean() ? 1 : -1;
-                batch.add(diff, row);
-                expected[i] = model.addCount(Slice.of(row).place(), Slice.of(row), diff);
-            }
-            assertThat(map.addCounts(batch.build(), threads)).isEqualTo(expected);
-            assertThat(map.size()).isEqualTo(model.size());
-            assertThat(map.byteSize()).isEqualTo(model.byteSize());
-            storage.noteWritten(MEMORY_BYTES);
-            sim.runFor(Duration.ofNanos(random.nextInt(2_000_000)));
-        }
-        assertThat(map.onDisk()).isNotNull();
     }
 
     @Test

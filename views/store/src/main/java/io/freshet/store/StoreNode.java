@@ -51,7 +51,7 @@ public final class StoreNode implements Node {
         InheritedFolder.emptyIfCramped(env);
         RestoreMarks.forkHistory(env.disk());
         this.restoreMarks = RestoreMarks.read(env.disk());
-        this.shard = new Shard(limits, machine, env.pool());
+        this.shard = new Shard(limits, machine);
         this.group = ReplicatedGroup.start(env, machine);
     }
 
@@ -115,8 +115,8 @@ public final class StoreNode implements Node {
         @Override
         public Restore restore() {
             // The old state is of no more use, and its memory is.
-            shard = new Shard(limits, this, env.pool());
-            ShardLoader loader = new ShardLoader(limits, this, env.pool());
+            shard = new Shard(limits, this);
+            ShardLoader loader = new ShardLoader(limits, this);
             return new Restore() {
                 @Override
                 public void open(List<DiskMap> maps) {

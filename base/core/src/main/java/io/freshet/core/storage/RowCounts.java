@@ -79,7 +79,7 @@ public sealed class RowCounts permits RowMultiset {
         return out.build();
     }
 
-    public static Slice encode(long count) {
+    static Slice encode(long count) {
         return count == 1 ? ONE : newWord(count);
     }
 
@@ -88,7 +88,7 @@ public sealed class RowCounts permits RowMultiset {
         return new Slice(word, 0, RowFormat.putWord(word, 0, count));
     }
 
-    public static long decode(Slice count) {
+    static long decode(Slice count) {
         return RowFormat.word(count.data(), count.offset());
     }
 }

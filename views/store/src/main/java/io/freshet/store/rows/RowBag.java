@@ -6,7 +6,6 @@ import io.freshet.core.storage.RowCounts;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.RowMultiset;
 import io.freshet.core.storage.Slice;
-import io.freshet.runtime.Pool;
 import io.freshet.storage.MapOwner;
 import io.freshet.storage.MapPiece;
 import io.freshet.storage.MapPieces;
@@ -62,20 +61,6 @@ public final class RowBag implements MapOwner {
 
     public void add(RowBatch batch) {
         add(batch, 1);
-    }
-
-    /** The same with the help of other threads, if it has spilled. */
-    public void add(RowBatch batch, Pool pool) {
-        if (!map.hasSpilled()) {
-            add(batch);
-            return;
-        }
-        digest = digest.plus(RowDigest.of(batch));
-        long[] counts = map.addCounts(batch, pool);
-        RowBatch.Cursor row = batch.cursor();
-        for (int i = 0; row.next(); i++) {
-            noteChange(counts[i], row.diff());
-        }
     }
 
     /** Adds a batch in which no row repeats, unless a count would overflow. Then it changes nothing, and returns false. */
@@ -161,10 +146,7 @@ public final class RowBag implements MapOwner {
     }
 
     private void add(Slice row, long diff) {
-        noteChange(rows.add(row, diff), diff);
-    }
-
-    private void noteChange(long count, long diff) {
+        long count = rows.add(row, diff);
         changes++;
         negatives += (count < 0 ? 1 : 0) - (count - diff < 0 ? 1 : 0);
     }

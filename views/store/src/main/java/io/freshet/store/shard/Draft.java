@@ -1,7 +1,6 @@
 package io.freshet.store.shard;
 
 import io.freshet.core.row.RowBatch;
-import io.freshet.runtime.Pool;
 import io.freshet.storage.MapOwner;
 import io.freshet.storage.SpillingMap;
 import io.freshet.store.rows.Batches;
@@ -18,7 +17,7 @@ sealed interface Draft extends MapOwner {
     RowBag contents();
 
     /** With {@code summed} it keeps the rows in a map, which adds up those that repeat and can spill. */
-    void add(RowBatch rows, boolean summed, Pool pool);
+    void add(RowBatch rows, boolean summed);
 
     /** The size of {@link #difference}. */
     long differenceBytes();
@@ -46,10 +45,10 @@ sealed interface Draft extends MapOwner {
         }
 
         @Override
-        public void add(RowBatch rows, boolean summed, Pool pool) {
-            contents.add(rows, pool);
+        public void add(RowBatch rows, boolean summed) {
+            contents.add(rows);
             if (summed) {
-                unlisted.add(rows, pool);
+                unlisted.add(rows);
             } else {
                 listed.add(rows);
                 listedBytes += rows.byteSize();
@@ -86,8 +85,8 @@ sealed interface Draft extends MapOwner {
     /** {@code surplus} is the old contents less the new so far; null for a first fill, which nobody needs as a delta. */
     record Replacement(RowBag contents, @Nullable RowBag surplus) implements Draft {
         @Override
-        public void add(RowBatch rows, boolean summed, Pool pool) {
-            contents.add(rows, pool);
+        public void add(RowBatch rows, boolean summed) {
+            contents.add(rows);
             if (surplus != null) {
                 surplus.subtract(rows);
             }

@@ -3,7 +3,6 @@ package io.freshet.store.shard;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.Tombstones;
-import io.freshet.runtime.Pool;
 import io.freshet.storage.MapOwner;
 import io.freshet.storage.SpillingMap;
 import io.freshet.store.protocol.Command;
@@ -43,22 +42,16 @@ public final class Shard implements MapOwner {
             @Nullable Parking parking) {}
 
     /** An empty shard. */
-    public Shard(History.Limits limits, ShardListener listener, Pool pool) {
-        this(limits, listener, pool, ViewDirectory.Saved.NONE, 0, new Opening(List.of(), 0, null, null));
+    public Shard(History.Limits limits, ShardListener listener) {
+        this(limits, listener, ViewDirectory.Saved.NONE, 0, new Opening(List.of(), 0, null, null));
     }
 
-    Shard(
-            History.Limits limits,
-            ShardListener listener,
-            Pool pool,
-            ViewDirectory.Saved saved,
-            long lastToken,
-            Opening opening) {
+    Shard(History.Limits limits, ShardListener listener, ViewDirectory.Saved saved, long lastToken, Opening opening) {
         this.listener = listener;
         this.directory = new ViewDirectory(saved);
         this.leases = new LeaseTable(directory, listener, lastToken);
         this.history = new History(limits);
-        this.applier = new StepApplier(directory, history, listener, pool);
+        this.applier = new StepApplier(directory, history, listener);
         this.opening = opening;
     }
 

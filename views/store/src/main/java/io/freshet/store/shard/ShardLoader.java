@@ -2,7 +2,6 @@ package io.freshet.store.shard;
 
 import io.freshet.core.Check;
 import io.freshet.core.storage.DiskMap;
-import io.freshet.runtime.Pool;
 import io.freshet.storage.MapPiece;
 import io.freshet.store.protocol.FencingToken;
 import io.freshet.store.protocol.Publishing;
@@ -29,17 +28,15 @@ import java.util.Objects;
 public final class ShardLoader {
     private final History.Limits limits;
     private final ShardListener listener;
-    private final Pool pool;
     private final Map<FencingToken, Timeline> timelines = new HashMap<>();
     private final List<ViewDelta> stepRows = new ArrayList<>();
     private List<DiskMap> onDisk = List.of();
     private Shard shard;
 
-    public ShardLoader(History.Limits limits, ShardListener listener, Pool pool) {
-        this.pool = pool;
+    public ShardLoader(History.Limits limits, ShardListener listener) {
         this.limits = limits;
         this.listener = listener;
-        this.shard = new Shard(limits, listener, pool);
+        this.shard = new Shard(limits, listener);
     }
 
     /** Takes the checkpoint's maps on disk, before any piece. */
@@ -64,7 +61,7 @@ public final class ShardLoader {
     private void load(CheckpointPart part) {
         switch (part) {
             case Header header ->
-                shard = new Shard(limits, listener, pool, header.directory(), header.lastToken(), header.opening());
+                shard = new Shard(limits, listener, header.directory(), header.lastToken(), header.opening());
             case SavedTimeline saved -> timelines.put(saved.token(), new Timeline(saved.token(), saved.evicted()));
             case SavedView saved -> loadView(saved);
             case CheckpointPart.Contents(long view, MapPiece piece) ->
@@ -92,7 +89,7 @@ public final class ShardLoader {
         Lease lease = new Lease(timeline(holder.token()), holder.run(), holder.rank(), saved.moment());
         lease.count(holder.progress(), saved.uses() - holder.progress());
         if (saved.staging() != null) {
-            lease.setStaging(new Staging(saved.staging().mark(), saved.stagedPieces(), limits.maxStepBytes(), pool));
+            lease.setStaging(new Staging(saved.staging().mark(), saved.stagedPieces(), limits.maxStepBytes()));
         }
         shard.leases()
                 .install(

@@ -2,7 +2,6 @@ package io.freshet.store.shard;
 
 import io.freshet.core.Frontier;
 import io.freshet.core.row.RowBatch;
-import io.freshet.runtime.Pool;
 import io.freshet.storage.MapOwner;
 import io.freshet.storage.SpillingMap;
 import io.freshet.store.protocol.Command;
@@ -25,7 +24,6 @@ final class Staging implements MapOwner {
     private final Mark mark;
     private final Map<StoredView, Draft> drafts = new LinkedHashMap<>();
     private final long maxKeptBytes;
-    private final Pool pool;
     private long addedBytes;
     private int pieces;
     private boolean repeats;
@@ -44,8 +42,7 @@ final class Staging implements MapOwner {
      */
     record Installed(List<ViewDelta> deltas, boolean repeats, List<StoredView> unkept) {}
 
-    Staging(Mark mark, int pieces, long maxKeptBytes, Pool pool) {
-        this.pool = pool;
+    Staging(Mark mark, int pieces, long maxKeptBytes) {
         this.maxKeptBytes = maxKeptBytes;
         this.mark = mark;
         this.pieces = pieces;
@@ -71,7 +68,7 @@ final class Staging implements MapOwner {
     void add(StoredView view, RowBatch rows, boolean mayRepeat) {
         addedBytes += rows.byteSize();
         repeats |= mayRepeat && !mark.replace();
-        draftOf(view).add(rows, addedBytes > maxKeptBytes, pool);
+        draftOf(view).add(rows, addedBytes > maxKeptBytes);
     }
 
     /** The first of the batches that the view's changes will be kept as, if a mirror has to add those up. */

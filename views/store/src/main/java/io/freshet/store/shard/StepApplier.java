@@ -2,7 +2,6 @@ package io.freshet.store.shard;
 
 import io.freshet.core.Check;
 import io.freshet.core.Moment;
-import io.freshet.runtime.Pool;
 import io.freshet.store.protocol.Command;
 import io.freshet.store.protocol.Result;
 import io.freshet.store.protocol.ViewDelta;
@@ -16,10 +15,8 @@ final class StepApplier {
     private final ViewDirectory directory;
     private final History history;
     private final ShardListener listener;
-    private final Pool pool;
 
-    StepApplier(ViewDirectory directory, History history, ShardListener listener, Pool pool) {
-        this.pool = pool;
+    StepApplier(ViewDirectory directory, History history, ShardListener listener) {
         this.directory = directory;
         this.history = history;
         this.listener = listener;
@@ -109,7 +106,7 @@ final class StepApplier {
     private Result applyStaged(Lease lease, Command.Apply piece, List<ViewDelta> deltas) {
         Staging staging = lease.staging();
         if (staging == null) {
-            staging = new Staging(Staging.Mark.of(piece), 0, history.maxStepBytes(), pool);
+            staging = new Staging(Staging.Mark.of(piece), 0, history.maxStepBytes());
             lease.setStaging(staging);
         }
         for (ViewDelta delta : deltas) {

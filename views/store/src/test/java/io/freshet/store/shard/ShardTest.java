@@ -8,9 +8,6 @@ import io.freshet.core.Tombstones;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowReader;
-import io.freshet.runtime.Pool;
-import io.freshet.sim.SimClusters;
-import io.freshet.sim.Simulation;
 import io.freshet.store.ViewRef;
 import io.freshet.store.protocol.Command;
 import io.freshet.store.protocol.FencingToken;
@@ -44,9 +41,7 @@ class ShardTest {
 
     private History.Limits limits =
             new History.Limits(1 << 20, Duration.ofSeconds(100), Duration.ofSeconds(2), 1 << 20);
-    private final Pool pool =
-            new Simulation(1, SimClusters.of(List.of(), 1, 1, 1)).tool("store").pool();
-    private Shard shard = new Shard(limits, NOBODY, pool);
+    private Shard shard = new Shard(limits, NOBODY);
     private FencingToken token;
 
     @BeforeEach
@@ -328,7 +323,7 @@ class ShardTest {
     private Result apply(Command command) {
         Result result = shard.apply(LogEntry.decode(LogEntry.encode(command)));
         ShardCheckpoint checkpoint = new ShardCheckpoint(shard);
-        ShardLoader loader = new ShardLoader(limits, NOBODY, pool);
+        ShardLoader loader = new ShardLoader(limits, NOBODY);
         for (byte[] piece = checkpoint.nextPiece(); piece != null; piece = checkpoint.nextPiece()) {
             loader.accept(piece);
         }
