@@ -28,7 +28,13 @@
 | `4be39b5a` | 90 | 94 | 183 | 32 | 12.9 |
 | `c3e0c946` | 4 | 83 | 185 | 39 | 11.4 |
 | `4be39b5a` | 89 | 108 | 229 | 77 | 12.8 |
+| `c3e0c946`, a fifth time | 14 | 72 | 168 | 24 | 11.9 |
+| `90d2f1a5` | 18 | 80 | 172 | 30 | 12.7 |
+| `c3e0c946` | 13 | 73 | 121 | 23 | 12.2 |
+| `90d2f1a5` | 2 | 95 | 178 | 44 | 11.7 |
+| `c3e0c946` | 4 | 72 | 148 | 26 | 11.5 |
+| `90d2f1a5` | 18 | 73 | 154 | 27 | 12.1 |
 
 The host's other tenants matter more than the commit. The steady load has no DDL, sinks or PostgreSQL sources, which is where most fixes are. Their own pages say what they cost.
 
-In the last twelve rows the p99 is that of all subscribers. The last run of `2f270e84` is unexplained. It took 275 s in all where the others took 110 to 136, its load and fill were slow too, and leases moved. A slow host would fit, but the wait for cores doesn't show one.
+In the last eighteen rows the p99 is that of all subscribers. The last run of `2f270e84` is unexplained. It took 275 s in all where the others took 110 to 136, its load and fill were slow too, and leases moved. A slow host would fit, but the wait for cores doesn't show one.
