@@ -2,7 +2,7 @@
 
 Promise: a program that followed the manual of 0.4.0 keeps working.
 Steps: copy a view of 100,000 rows into new tables, three times by a plain INSERT and three times with ON CONFLICT DO NOTHING.
-Expected: the upsert takes under twice as long. In 0.4.0 they do the same work.
+Expected: the upsert takes under twice as long. So it does in 0.4.0.
 """
 
 import time

@@ -34,3 +34,4 @@ So at most 1 s is excused now, and the two tests' times were lowered to match. T
 **Cost.** In those 5 s, a leader that is paused or cut off is replaced up to 1 s later, which is past P41's second: the tester saw writers wait 1.4 to 2.5 s on a busy machine. A huge row of a view does the same to its store, whose other views fell 1.4 and 2.2 s behind. The voters have one more message.
 
 **Still open, narrowed** (`huge-row-unseats-its-primary`). A primary can't announce a row before it has computed or read it, and that alone can cost one election, as in the table. The statement then runs on the next.
+[A signal from another thread](busy-leader-is-taken-for-dead.md) now covers the computing. It can't cover a collector's pause, which stops that thread too and looks from outside like any pause, so the announcement and its cost stay.

@@ -249,13 +249,13 @@ class StatementsTest {
         busy.sim.runFor(Duration.ofSeconds(2));
         busy.sim.node(busy.primary()).setOffloadTime(Duration.ofMillis(500));
         List<TransactionResult> read = busy.startCommit(
-                query + " = (repeat('a', 20000) || (now() < '2000-01-01')::text ~ '(a{1,40}){1,3}true$')::int");
+                query + " = (repeat('a', 20000) || (now() < '2000-01-01')::text ~ '(a{1,40}){1,3}none$')::int");
         busy.sim.runFor(Duration.ofMillis(10));
 
         assertThat(count(busy.commit("DELETE FROM s.accounts WHERE id = 7"))).isEqualTo(1);
 
         assertThat(read).isEmpty();
         busy.sim.runUntil(() -> !read.isEmpty());
-        assertThat(count(read.getFirst())).isEqualTo(1);
+        assertThat(count(read.getFirst())).isZero();
     }
 }

@@ -221,7 +221,7 @@ class MixedReadsSimulationTest {
     /** A history that has outgrown memory can't be rolled back in part. */
     @Test
     void anUpsertOfManyRowsRemembersItsStatementsOnce() {
-        succeed("SAVEPOINT s; INSERT INTO a.kept SELECT generate_series(k, 30000) FROM ones ON CONFLICT DO NOTHING");
+        succeed("SAVEPOINT s; INSERT INTO a.kept SELECT generate_series(k, 90000) FROM ones ON CONFLICT DO NOTHING");
         succeed("ROLLBACK TO s");
     }
 
