@@ -14,3 +14,4 @@ Script: `wrong/literals-sort-by-bytes-beside-a-built-in-table.py`. **Found by** 
 
 **A regression.** After an upgrade, replacing such a plain view by its own text gave `42P16`, since its stored columns had the earlier collation. The developer found that.
 A replacement may now have the types that the old query gives today (`aPlainViewCanBeReplacedByItselfThoughItsLiteralsHaveAnotherCollation`).
+A model testing the fix found another: a recursion from a literal over a built-in table's text gave `42804` (`sql/recursion-beside-a-followed-table-is-refused.py`). Its first term now takes `C` too.

@@ -237,6 +237,7 @@ class FollowedMeaningsTest {
             C; 'a'::text || p.name
             C; substr(p.name, o.k::int)
             C; p.id::text
+            C; (WITH RECURSIVE r (x) AS (SELECT '' UNION SELECT x || name FROM r, s.picked) SELECT min(x) FROM r)
             C; p.id || 'a'
             C; format('%s', p.id)
             C; coalesce('a', p.name)

@@ -236,9 +236,7 @@ final class CommonTable {
                                     && wider.detail() instanceof TypeDetail.DatabaseCollation
                             ? types.get(i).withDetail(wider.detail())
                             : types.get(i);
-                    return collated != null && collated.strength() == Collated.Strength.DEFAULT
-                            ? type.with(collated)
-                            : type;
+                    return collated == null || !collated.isOwn() ? type.with(collated) : type;
                 })
                 .toList();
     }
