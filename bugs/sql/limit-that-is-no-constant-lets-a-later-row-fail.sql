@@ -13,3 +13,6 @@ EXECUTE counts (2);
 
 -- Nor does any limit end a recursion under a set-returning result.
 WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n * 2 FROM r) SELECT n, generate_series(1, 2) FROM r LIMIT 3;
+
+-- An IN that no row reaches can also fail, if it is another subquery that keeps the rows away.
+SELECT CASE WHEN (SELECT count(*) FROM a.t) > 5 THEN id IN (SELECT 2 / n FROM a.t) END FROM a.t;

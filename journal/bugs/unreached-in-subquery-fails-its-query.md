@@ -16,3 +16,6 @@ Doing the same for a `LIMIT` that is a parameter made the plan number all its ro
 **Test.** Lines of `inlining.sql`.
 
 **Cost.** Such a plan has a semi join without a key, or a second top-k, and its view is computed again after the raise. Nothing else was timed.
+
+**A regression.** A model testing the fix found that nine guarded subqueries gave `54001` (`sql/nine-guarded-subqueries-are-too-complex.py`), since each gate held a copy of the earlier ones.
+There is now no gate where the guard reads a subquery, so that case is left too.

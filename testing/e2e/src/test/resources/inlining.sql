@@ -168,4 +168,5 @@ PREPARE doubling (int, int) AS WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELEC
 EXECUTE doubling (5, 2)
 EXECUTE doubling (3, NULL)
 EXECUTE doubling (NULL, 1)
+SELECT id, CASE WHEN EXISTS (SELECT FROM zeroed e WHERE e.id = z.id AND e.n = 0 AND e.n - 1 < z.n) THEN 0 WHEN EXISTS (SELECT FROM zeroed e WHERE e.id = z.id AND e.n = 1 AND e.n - 1 < z.n) THEN 1 WHEN EXISTS (SELECT FROM zeroed e WHERE e.id = z.id AND e.n = 2 AND e.n - 1 < z.n) THEN 2 WHEN EXISTS (SELECT FROM zeroed e WHERE e.id = z.id AND e.n = 3 AND e.n - 1 < z.n) THEN 3 WHEN EXISTS (SELECT FROM zeroed e WHERE e.id = z.id AND e.n = 4 AND e.n - 1 < z.n) THEN 4 WHEN EXISTS (SELECT FROM zeroed e WHERE e.id = z.id AND e.n = 5 AND e.n - 1 < z.n) THEN 5 WHEN EXISTS (SELECT FROM zeroed e WHERE e.id = z.id AND e.n = 6 AND e.n - 1 < z.n) THEN 6 WHEN EXISTS (SELECT FROM zeroed e WHERE e.id = z.id AND e.n = 7 AND e.n - 1 < z.n) THEN 7 WHEN EXISTS (SELECT FROM zeroed e WHERE e.id = z.id AND e.n = 8 AND e.n - 1 < z.n) THEN 8 END FROM zeroed z
 DROP SCHEMA i CASCADE; DROP TABLE orders.i_t

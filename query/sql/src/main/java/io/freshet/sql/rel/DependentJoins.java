@@ -187,7 +187,8 @@ final class DependentJoins {
 
     private Unnested unnest(Rel inner) {
         Hazards hazards = new Hazards(outer.columnSet(), !guard.equals(Exprs.TRUE));
-        if (!hazards.guarded() || !outer.canBeRepeated() || !hazards.inComparedValues(inner)) {
+        // A gate that held earlier subqueries would multiply the plan with each further one.
+        if (!hazards.guarded() || guardReadsSubquery() || !outer.canBeRepeated() || !hazards.inComparedValues(inner)) {
             return unnest(inner, hazards);
         }
         SubqueryGate gate = new SubqueryGate(hazards, ids);
@@ -206,9 +207,17 @@ final class DependentJoins {
 
     /** The outer rows that pass the guard, with the columns that this relation reads. */
     private Rel reaching(Rel inner) {
+        return (inner.dependsOn(subqueryColumns()) || guardReadsSubquery() ? outer : base).filter(guard);
+    }
+
+    private boolean guardReadsSubquery() {
+        return ColumnIds.uses(guard, subqueryColumns());
+    }
+
+    private BitSet subqueryColumns() {
         BitSet joined = outer.columnSet();
         joined.andNot(base.columnSet());
-        return (inner.dependsOn(joined) || ColumnIds.uses(guard, joined) ? outer : base).filter(guard);
+        return joined;
     }
 
     /** With conditions that compute nothing which could fail for the outer rows that the guard turns away. */

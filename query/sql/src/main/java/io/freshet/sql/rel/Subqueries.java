@@ -48,7 +48,9 @@ public final class Subqueries {
     public Expr guarded(Expr part, Supplier<Expr> reached) {
         return withGuards(
                 part,
-                (s, guard) -> s.canFailForSomeOuterRow() ? Exprs.and(reached.get(), guard) : guard,
+                (s, guard) -> s.canFailForSomeOuterRow() || (s.canFailInJoins() && !occurIn(reached.get()))
+                        ? Exprs.and(reached.get(), guard)
+                        : guard,
                 new HashMap<>(),
                 Rel.UNIT);
     }

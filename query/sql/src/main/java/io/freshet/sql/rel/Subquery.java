@@ -28,12 +28,15 @@ public record Subquery(Kind kind, Rel rows, Expr value, Expr guard) {
     boolean canFailForSomeOuterRow() {
         BitSet outer = Exprs.columns(value);
         outer.andNot(rows.columnSet());
-        Hazards hazards = new Hazards(rows.free(), true);
         return (kind == Kind.EXISTS && failsOn(value, outer))
                 || failsOn(rows, rows.free())
-                || hazards.areIn(rows)
-                || hazards.inComparedValues(rows)
+                || new Hazards(rows.free(), true).areIn(rows)
                 || (kind == Kind.EXISTS && Hazards.mayFail(rows, List.of(value)));
+    }
+
+    /** Whether a {@link SubqueryGate} could keep it from failing. */
+    boolean canFailInJoins() {
+        return new Hazards(rows.free(), true).inComparedValues(rows);
     }
 
     private static boolean failsOn(Rel rel, BitSet outer) {
