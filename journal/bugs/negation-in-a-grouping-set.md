@@ -27,3 +27,6 @@ still differs in subtotals if only the primary key lets the query use `b`.
 
 **Later.** The last two are fixed, from cluster version 6: keys are matched without their subqueries' guards, and a column that only the primary key allows
 is the key that simplifies to it. Lines of `inlining.sql` hold both.
+
+**Open.** `sql/rare-forms-are-judged-otherwise.sql` shows forms that are left, and two that the developer found later: an expression of a constant key over no rows,
+and a view whose literal names a missing relation. No fix was tried.

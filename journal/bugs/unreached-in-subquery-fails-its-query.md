@@ -19,3 +19,4 @@ Doing the same for a `LIMIT` that is a parameter made the plan number all its ro
 
 **A regression.** A model testing the fix found that nine guarded subqueries gave `54001` (`sql/nine-guarded-subqueries-are-too-complex.py`), since each gate held a copy of the earlier ones.
 There is now no gate where the guard reads a subquery, so that case is left too.
+The open `sql/limit-that-is-no-constant-lets-a-later-row-fail.sql` shows both.

@@ -31,3 +31,4 @@ no rows), and drops the length of an array's elements in a slice and in `ARRAY()
 another collation and a number that doesn't fit in an `UPDATE` of no rows now fail. A stored query may keep the first two, and an export rewrites them.
 The first attempt checked that number while binding, and so failed `PREPARE`. It is now computed once more at each run, which was not timed.
 A slice and `ARRAY()` keep their elements' length, but not in a materialized view, since the raise would change its columns' types under its sinks.
+At first `public."de-x-icu"` was refused too, though a followed column may have it, as a model testing the fix found. Now only `C`, `POSIX` and `default` are.

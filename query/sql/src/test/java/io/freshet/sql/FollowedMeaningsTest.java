@@ -227,6 +227,7 @@ class FollowedMeaningsTest {
     @ParameterizedTest
     @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
             en-x-icu; 'a'
+            de-x-icu; p.name COLLATE public."de-x-icu"
             en-x-icu; upper('a')
             en-x-icu; CASE WHEN o.k > 0 THEN 'a' ELSE 'B' END
             en-x-icu; (SELECT min(x) FROM (VALUES ('a'), ('B')) v (x))

@@ -3,7 +3,6 @@ package io.freshet.sql.syntax;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.function.Identifiers;
-import io.freshet.expr.locale.Collations;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.Name;
 import io.freshet.sql.ast.TypeName;
@@ -112,10 +111,10 @@ final class TypeParser {
     String collation() {
         in.expect("collate");
         Name name = in.qualifiedName();
+        // A followed database may have any other in a schema of its own.
         if (name.schema() != null
                 && !name.schema().equals("pg_catalog")
-                && (name.name().equals("default")
-                        || Collations.named(name.name()).isPresent())) {
+                && List.of("default", "C", "POSIX").contains(name.name())) {
             in.refuseUnlessStored(
                     new SqlException(
                             SqlState.UNDEFINED_OBJECT,
