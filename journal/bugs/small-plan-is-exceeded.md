@@ -70,3 +70,4 @@ The two were not measured apart. One run each, on 32 cores at a load of about 90
 | 28 nodes, three sources of a million rows | 4,515 or more | 3,805 | 167 to 184 | 150 |
 
 **What is left.** The plan still doesn't count the floors, so 28 nodes on 4,000 MB would pass it if their workers and stores were full too. Refusing such a plan would stop light clusters that run today. No node has been run under a control group's limit.
+The open script `full-nodes-exceed-a-small-plan` shows it: of a plan of 3,000 MB, 28 nodes took 1,599 when idle, and then 3,399.
