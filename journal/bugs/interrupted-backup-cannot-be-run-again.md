@@ -14,3 +14,6 @@ I first meant to write to a neighbouring folder and rename that. It would have l
 **Test.** `WholeBackupTest.anInterruptedBackupIsBegunAfresh`, and the script of this name. `twoBackupsNeverShareAFolder` now goes through the mark, and the script has two processes.
 
 **Cost.** A few syncs.
+
+**What the fix broke.** A model testing it saved a second backup inside an interrupted one's folder, and ran the first again, which deleted it (`backup-run-again-deletes-a-finished-backup-inside`).
+I had taken over the restore's rule, that all beside the mark is the command's. A backup now deletes only the names that it writes, and refuses a folder with any other. `aBackupDeletesNothingThatItDidNotWrite` tests that.

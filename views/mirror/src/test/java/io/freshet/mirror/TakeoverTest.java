@@ -121,7 +121,7 @@ class TakeoverTest {
         cluster.runSeconds(3);
 
         // A fill at the store's own moment differs again, so it is rebuilt until there is a later one.
-        assertThat(standby.rebuilds()).isPositive();
+        assertThat(standby.rebuilds()).isBetween(1, 5);
         assertThat(standby.published().holdsAllLeases()).isTrue();
         cluster.sim.runUntil(new Dispatcher(cluster, busy, Where.ALL, Duration.ZERO).connect(1)::isCurrent);
     }

@@ -59,8 +59,7 @@ public final class Backup {
                     mark.finish();
                     return summary;
                 } catch (IOException | RuntimeException e) {
-                    mark.clear();
-                    FileTrees.delete(backup.root());
+                    backup.discard(mark);
                     throw e;
                 }
             }

@@ -12,10 +12,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Where things are in a backup. */
 record BackupFolder(Path root) {
+    /** The names that a backup writes, with those of files that are still being written. */
+    private static final Pattern OWN = Pattern.compile(
+            "store-\\d+|.+\\.rows\\.gz|manifest\\.gz|cluster-at-backup\\.json|SHA256SUMS|draft\\d+\\.tmp");
+
     /** The catalog, and the moment at which the tables were read. */
     record Manifest(Catalog.Snapshot catalog, Frontier frontier, long timeMicros) {
         List<TableDef> tablesOf(String source) {
@@ -37,11 +42,38 @@ record BackupFolder(Path root) {
                                 new Manifest(old.catalog.convert(List.of()).snapshot(), old.frontier, old.timeMicros)));
     }
 
-    /** Refuses a folder that is there, unless an interrupted backup has left it. */
-    void checkFree() {
-        if (Files.exists(root) && (!Files.exists(markFile()) || Files.exists(root.resolve(Checksums.FILE_NAME)))) {
+    /** Refuses a folder that is there, unless an interrupted backup has left it, and all that is in it. */
+    void checkFree() throws IOException {
+        if (Files.exists(root)
+                && (!Files.exists(markFile())
+                        || Files.exists(root.resolve(Checksums.FILE_NAME))
+                        || !entries().stream().allMatch(BackupFolder::isOwn))) {
             throw taken();
         }
+    }
+
+    /** Deletes what a backup has written, and the folder unless somebody has put more into it. */
+    void discard(UnfinishedMark mark) throws IOException {
+        for (Path entry : entries()) {
+            if (isOwn(entry)) {
+                FileTrees.delete(entry);
+            }
+        }
+        mark.finish();
+        if (entries().isEmpty()) {
+            Files.delete(root);
+        }
+    }
+
+    /** All but the mark. Opening that would give up its lock. */
+    private List<Path> entries() throws IOException {
+        try (Stream<Path> entries = Files.list(root)) {
+            return entries.filter(entry -> !entry.equals(markFile())).toList();
+        }
+    }
+
+    private static boolean isOwn(Path entry) {
+        return OWN.matcher(entry.getFileName().toString()).matches();
     }
 
     /** Makes the folder, or empties what an interrupted backup has left. Only one backup at a time has it. */
@@ -90,11 +122,8 @@ record BackupFolder(Path root) {
         try (RecordFile<Manifest> file = new RecordFile<>(manifestFile(), Manifest.class)) {
             file.append(manifest);
         }
-        // Opening the mark would give up its lock.
-        try (Stream<Path> entries = Files.list(root)) {
-            for (Path entry : entries.filter(entry -> !entry.equals(markFile())).toList()) {
-                FileTrees.sync(entry);
-            }
+        for (Path entry : entries()) {
+            FileTrees.sync(entry);
         }
         Checksums.write(root, nameOf(manifestFile()), markFile());
     }

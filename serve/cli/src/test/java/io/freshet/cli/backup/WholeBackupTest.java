@@ -62,6 +62,21 @@ class WholeBackupTest {
     }
 
     @Test
+    void aBackupDeletesNothingThatItDidNotWrite() throws IOException {
+        BackupFolder to = new BackupFolder(scratch.resolve("all"));
+        Path other = to.root().resolve("tuesday");
+        try (UnfinishedMark mark = to.claim()) {
+            config.save(to.configFile());
+            Files.createDirectory(other);
+            assertThatThrownBy(to::checkFree).hasMessageEndingWith("exists already");
+
+            to.discard(mark);
+        }
+
+        assertThat(to.root().toFile().list()).containsExactly("tuesday");
+    }
+
+    @Test
     void anInterruptedBackupIsBegunAfresh() throws IOException {
         BackupFolder to = new BackupFolder(scratch.resolve("tuesday"));
         try (UnfinishedMark _ = to.claim()) {
