@@ -3,7 +3,7 @@
 Promise: P89, writes go on without the controller.
 Steps: kill the controller. Kill the source's five nodes, and start them on their own folders. Write, and bring the controller back.
 Expected: the write gets the next position, and reaches the view.
-Got: 57P03 until the controller is back. Nobody else was asked whether those folders are old copies.
+Got: 57P03 until the controller is back. No node that is running can tell those folders from old copies.
 """
 
 import time

@@ -11,3 +11,5 @@ Script: `hang/costly-key-holds-the-primarys-loop`. Found by the developer, by re
 **Test.** `StatementsTest.commitsOvertakeAReadWhoseKeyIsCostly`, for a key and for an index.
 
 **Cost.** One more metered call for each statement that has a key. Other long transactions of the source wait for such a value, since its statement has yet to read anything.
+
+**Left.** A model testing this showed that wait (`promise/read-by-a-costly-key-holds-up-writers-of-other-tables`). The lane sets a read aside only once it has its candidates. No fix was tried.

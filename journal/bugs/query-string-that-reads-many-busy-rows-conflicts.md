@@ -18,8 +18,7 @@ The first script and test passed without the fix. One statement changed all thei
 
 Script: `promise/query-string-that-reads-a-view-and-many-busy-tables-conflicts`. Five tries for each table still ran out at the fourth.
 
-**Fix.** After four reads in all, each miss stands for its table. After five tables, the next try holds every table of their sources that its role may read. It no longer scans a table to hold it.
+**Narrowed, and still open.** After four reads in all, each miss stands for its table, which is held without a scan. That leaves tries for over a dozen tables.
 
-**Test.** `MixedReadsSimulationTest.aQueryStringReadsAViewAndThenManyBusyTables`.
-
-**Cost.** From about the tenth try on, writers of tables that the string never reads wait for it too.
+**The attempt that failed.** After five tables, the next try held every table of their sources. The script passed, but a model testing it got `40001` from the drop of a table that the string never names
+(`promise/query-string-conflicts-with-a-drop-of-a-table-that-it-never-names`), which 0.4.0 commits. It was undone.

@@ -25,3 +25,5 @@ and a commit waits while another fills such a view. No attempt failed.
 **Test.** `ReplacementsSimulationTest.soDoThoseOfTwoThatOneViewReadsItself`.
 
 **Cost.** Such a statement waits for as long as the other's fill takes, as it would for a lock in PostgreSQL. A gateway that hears of the other's whole switch only after it has sent its own commit still gives `40001`.
+
+**Left** (`promise/rollback-to-a-savepoint-conflicts-with-anothers-plain-view`). A model testing this found that a rollback to a savepoint, and adding other DDL, still don't wait for the switch. No fix was tried.

@@ -36,13 +36,13 @@ That argument covers only what the source's nodes hold in their folders. A secon
 | A mark of an orderly stop | It is copied with the folder. |
 | Fresh positions for the new commits | No position is used twice, but reads and writes go by tables that lack acknowledged commits, and the two histories can't be joined again. |
 
-That developer concluded that only the controller can tell the runs apart, which was wrong.
+That developer concluded that only the controller can tell the runs apart.
 
 ## The gateways as witnesses
 
-Script: `promise/source-that-restarts-whole-waits-for-the-controller`.
+Script: `promise/source-that-restarts-whole-waits-for-the-controller`, which is open.
 
-**Fix.** The gateways' row above fails only if some of them are left out. Every answer passes through one, so all of them together know the log behind every acknowledged commit.
+**Attempt.** The gateways' row above fails only if some of them are left out. Every answer passes through one, so all of them together know the log behind every acknowledged commit.
 
 - The primary sends its bookmark ahead of each answer that rests on a new entry. A gateway keeps the highest of each reign.
 - Each gateway tells every source's primary those, once a second. One that takes requests, and still leads, answers with a bookmark that stands for them, and for whatever the gateway saw before it last started.
@@ -53,10 +53,11 @@ A bookmark named the last entry that was wholly applied, while answers leave bet
 
 **Rejected.** The positions of acknowledged commits need no new frame, but a transaction's held rows and its bar have none.
 
-**Tests.** In `WitnessSimulationTest`: `theGatewaysVouchForASourceThatRestartsWhole`, and `noWriteGoesOnWithoutACommitThatAGatewayAcknowledged`, whose gateway runs, restarts or is away.
+**It failed.** The script passed, but a model testing it showed a commit that no gateway has acknowledged and a view has shown (`wrong/gateways-vouch-for-a-log-that-lacks-what-the-replicas-have`). The gateways were cut off before its answer.
+On old folders the source then took their word, and used its position again. The developer had thought that such a commit must be under a second old. Letting replicas overrule gateways would not do, since in this bug they have restarted.
+So gateways no longer vouch. They still overrule the replicas, which can only stop a source. If they have restarted too, the case under **Cost** remains.
+
+**Tests.** In `WitnessSimulationTest`: `noWriteGoesOnWithoutACommitThatAGatewayAcknowledged`, whose gateway runs, restarts or is away.
 The two tests that write on old folders now restart the gateways too, since those would prevent it.
 
 **Cost.** From cluster version 6 on, a link from each gateway to each source, with one read barrier a second, and a frame of about 15 bytes for each entry that a writer hears of. It was not timed.
-
-**Left** (`promise/source-that-restarts-with-a-gateway-waits-for-the-controller`). If a replica, a gateway and the controller are all away or restarted, the source waits. No fix is possible: that gateway may have acknowledged
-a commit which no running node has heard of, and the folders may be copies from before it. The second test has that very run.

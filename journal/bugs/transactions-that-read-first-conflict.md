@@ -59,3 +59,6 @@ An error that the block was given has no position, so after one the conflict sta
 
 **Left** (`promise/repeatable-block-conflicts-over-a-second-source`). After the change, a view or another source still gives `40001`, and so does any read after DDL. A moment at the first read would mend the former.
 It was not built: every such block would then need the controller, which P89 forbids for those that go on to write.
+
+A model testing this went back behind an error of a class that the history doesn't keep (`wrong/repeatable-block-goes-back-behind-an-error-of-another-class`). Any error but a conflict now forgets the position.
+It was never released. **Test.** `norDoesItGoBackBehindALimitsError`.

@@ -8,7 +8,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 
-/** What one gateway has seen of each built-in source's log. With it, a source that has restarted can go on without the controller. */
+/** What one gateway has seen of each built-in source's log. It keeps a source whose log lacks that from going on at its replicas' word. */
 public final class SourceWitnesses {
     private static final Duration PERIOD = Duration.ofSeconds(1);
 

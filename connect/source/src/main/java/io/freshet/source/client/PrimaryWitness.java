@@ -17,7 +17,6 @@ public final class PrimaryWitness implements LeaderLink.Listener<WitnessProtocol
     private final String source;
     private final Map<Long, Bookmark> lastOfReign = new TreeMap<>();
     private @Nullable LeaderLink<WitnessProtocol.Testimony, WitnessProtocol.Accepted> link;
-    private boolean isComplete;
 
     public PrimaryWitness(String source) {
         this.source = source;
@@ -49,12 +48,11 @@ public final class PrimaryWitness implements LeaderLink.Listener<WitnessProtocol
     public synchronized void onMessage(WitnessProtocol.Accepted accepted) {
         lastOfReign.values().removeAll(accepted.replaced());
         note(accepted.bookmark());
-        isComplete = true;
     }
 
     private synchronized void send() {
         if (link != null && link.isWritable()) {
-            link.send(new WitnessProtocol.Testimony(List.copyOf(lastOfReign.values()), isComplete));
+            link.send(new WitnessProtocol.Testimony(List.copyOf(lastOfReign.values())));
         }
     }
 }

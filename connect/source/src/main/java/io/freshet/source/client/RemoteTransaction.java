@@ -279,6 +279,10 @@ final class RemoteTransaction implements Transaction {
         keptSteps = 0;
         failure = error;
         committed = error.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN;
+        if (error.state() != SqlState.SERIALIZATION_FAILURE) {
+            // It may come from a later row.
+            heldAt = null;
+        }
         rememberFailure(effects, error);
         history.closeSpool();
         List<Call> failed = List.copyOf(calls);

@@ -7,7 +7,6 @@ import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
-import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.Link;
 import io.freshet.source.log.Doubt;
 import io.freshet.source.log.LogEntry;
@@ -28,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * that most of their folders are old, so after they have restarted the controller's bookmark decides. The doubt is logged,
  * since the group's own {@link ReplicatedGroup#memory} ends with its next command.
  *
- * <p>If the controller is away, the word of all the replicas or of all the gateways is enough to take requests, unless a gateway
+ * <p>If the controller is away, the replicas' word is enough to take requests, unless a gateway
  * has seen more. A moment may still name more, so the new commits reach no replica until the controller has made its check.
  */
 final class Continuity {
@@ -190,7 +189,7 @@ final class Continuity {
                 || tookWitnesses
                 || env.nanoTime() - startNanos < HEAD_START.toNanos()
                 || gateways.showALoss()
-                || !(feeds.isWitnessed() || gateways.areComplete(env.config().names(Role.GATEWAY)))) {
+                || !feeds.isWitnessed()) {
             return;
         }
         LOG.info("The controller is away, and the witnesses know of no lost commit. This source takes requests again.");
@@ -213,7 +212,7 @@ final class Continuity {
         if (!takesRequests() && refusal == null) {
             refuse(
                     "waits for the controller",
-                    "Most of its voters have restarted, and neither its replicas nor the gateways can vouch that their disks forgot nothing.");
+                    "Most of its voters have restarted, and its replicas can't vouch that their disks forgot nothing.");
         }
     }
 

@@ -3,7 +3,6 @@ package io.freshet.source.voter;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.source.wire.WitnessProtocol;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /** What the gateways have told this primary of the log. Every answer that a client has had went through one of them. */
@@ -17,12 +16,6 @@ final class Testimonies {
 
     void hear(String gateway, WitnessProtocol.Testimony testimony) {
         byGateway.put(gateway, testimony);
-    }
-
-    /** Whether each of these has told all that it ever saw. */
-    boolean areComplete(List<String> gateways) {
-        return !gateways.isEmpty()
-                && gateways.stream().map(byGateway::get).allMatch(told -> told != null && told.isComplete());
     }
 
     boolean showALoss() {

@@ -11,12 +11,8 @@ public final class WitnessProtocol {
 
     private WitnessProtocol() {}
 
-    /**
-     * Places that the log has been through.
-     *
-     * @param isComplete whether they cover the gateway's earlier runs too
-     */
-    public record Testimony(List<Bookmark> seen, boolean isComplete) {}
+    /** Places that the log has been through. */
+    public record Testimony(List<Bookmark> seen) {}
 
     /** A primary that takes requests has this bookmark stand for those of a testimony, and for all that came before it. */
     public record Accepted(List<Bookmark> replaced, Bookmark bookmark) {}

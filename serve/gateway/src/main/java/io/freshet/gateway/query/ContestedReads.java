@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.Predicate;
 
 /**
  * The reads at primaries that a transaction's earlier tries could not show to have held at their moments. Insisting keeps
@@ -25,13 +24,12 @@ import java.util.function.Predicate;
 public final class ContestedReads {
     private static final long MAX_BYTES = 1 << 20;
     private static final int MOST_READS = 4;
-    private static final int MOST_TABLES = 4;
 
     private final Set<TableRead> reads = new LinkedHashSet<>();
     private final Set<TableDef> wholeTables = new LinkedHashSet<>();
     private long bytes;
 
-    /** Each try finds only its first busy row, so after a few the whole table stands for them, and after a few tables their sources. */
+    /** Each try finds only its first busy row, so after a few the whole table stands for them. */
     void add(TableRead read) {
         TableDef table = read.table();
         if (wholeTables.contains(table) || reads.contains(read)) {
@@ -57,9 +55,8 @@ public final class ContestedReads {
      * @param primary runs operations at a source, as part of the transaction
      */
     public CompletableFuture<Done> watch(
-            Catalog catalog,
-            Predicate<TableDef> mayRead,
-            BiFunction<String, List<Operation>, CompletableFuture<?>> primary) {
+            Catalog catalog, BiFunction<String, List<Operation>, CompletableFuture<?>> primary) {
+
         Map<String, List<Operation>> bySource = new TreeMap<>();
         for (TableRead read : reads) {
             if (catalog.table(read.table().id()).filter(read.table()::equals).isPresent()) {
@@ -68,7 +65,7 @@ public final class ContestedReads {
             }
         }
         for (TableDef table : wholeTables.isEmpty() ? List.<TableDef>of() : catalog.tables()) {
-            if (wholeTables.contains(table) || (isWhole(table.source()) && mayRead.test(table))) {
+            if (wholeTables.contains(table)) {
                 // A scan is watched from its start, however few rows it goes on to read.
                 Operation.Scan none = new Operation.Scan(table, Exprs.TRUE, List.of(), 0);
                 bySource.computeIfAbsent(table.source(), _ -> new ArrayList<>())
@@ -81,11 +78,6 @@ public final class ContestedReads {
                     done -> primary.apply(each.getKey(), each.getValue()).thenApply(_ -> done));
         }
         return all.exceptionallyCompose(failure -> CompletableFuture.failedFuture(explain(failure)));
-    }
-
-    private boolean isWhole(String source) {
-        return wholeTables.size() > MOST_TABLES
-                && wholeTables.stream().anyMatch(table -> table.source().equals(source));
     }
 
     /** A condition may fail on a row that this try would never have given it, so that error is not the client's. */

@@ -342,10 +342,7 @@ public final class Transaction implements ReadScope {
             return Futures.done();
         }
         watchesContested = true;
-        return contested.watch(
-                cluster.catalog(),
-                table -> user().mayRead(cluster.catalog(), table.id()),
-                (source, reads) -> sources.execute(job, source, reads));
+        return contested.watch(cluster.catalog(), (source, reads) -> sources.execute(job, source, reads));
     }
 
     @Override

@@ -165,6 +165,16 @@ class MixedReadsSimulationTest {
     }
 
     @Test
+    void norDoesItGoBackBehindALimitsError() {
+        succeed(ALONE + "1; SAVEPOINT s");
+        change("UPDATE a.kept SET v = 2000000000 WHERE id = 2");
+        assertThat(block.run("SELECT FROM a.kept WHERE repeat('x', v) <> ''").state())
+                .isEqualTo("54000");
+        change(BUMP + 1);
+        conflict("ROLLBACK TO s; " + ALONE + 2);
+    }
+
+    @Test
     void norDoesItGoBackBehindAnErrorThatItWasGiven() {
         succeed(ALONE + "1; SAVEPOINT s");
         change(BUMP + 2);
@@ -172,20 +182,6 @@ class MixedReadsSimulationTest {
                 .isEqualTo("22012");
         change(BUMP + 1);
         conflict("ROLLBACK TO s; " + ALONE + 2);
-    }
-
-    @Test
-    void aQueryStringReadsAViewAndThenManyBusyTables() {
-        succeed("ROLLBACK");
-        StringBuilder reads = new StringBuilder();
-        for (int n = 0; n < 24; n++) {
-            succeed("CREATE TABLE a.t%d (id int PRIMARY KEY, v int); INSERT INTO a.t%d VALUES (1, 0)".formatted(n, n));
-            repeatSlowly(SqlClient.patient(scenario.sim, gateways, "gateway-2"), "UPDATE a.t" + n + " SET v = v + 1");
-            reads.append("TABLE a.t").append(n).append("; ");
-        }
-
-        succeed("BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE ones; " + NAP + reads
-                + "INSERT INTO a.notes VALUES (1); COMMIT");
     }
 
     @Test

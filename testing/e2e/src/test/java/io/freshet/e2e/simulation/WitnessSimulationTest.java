@@ -32,20 +32,6 @@ class WitnessSimulationTest extends ForgettingScenario {
         insert(1);
     }
 
-    @Test
-    void theGatewaysVouchForASourceThatRestartsWhole() {
-        long last = commitOne();
-        List<SimNode> controllers = nodes(sim.config().names(Role.CONTROLLER));
-        controllers.forEach(SimNode::kill);
-        for (int round = 0; round < 2; round++) {
-            wholeSource().forEach(SimNode::restart);
-            sim.runFor(ofSeconds(1));
-            assertThat(commitOne()).isEqualTo(++last);
-        }
-        controllers.forEach(SimNode::restart);
-        insert(1);
-    }
-
     /** The copies lack one commit, which only the first gateway has heard of. */
     @ParameterizedTest
     @ValueSource(strings = {"runs", "restarts", "is away", "contradicts the replicas"})
