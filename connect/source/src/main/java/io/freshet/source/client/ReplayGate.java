@@ -37,6 +37,9 @@ final class ReplayGate {
     private static final int STALLED_TICKS = 8;
     /** Several heartbeats. */
     private static final int SILENT_TICKS = 7;
+    /** How often that may double for one answer. */
+    private static final int MOST_DOUBLINGS = 6;
+
     /** A link can stay silent for good, as when its far end loses power, so it is then made afresh. */
     private static final int DEAD_TICKS = 80;
 
@@ -95,6 +98,7 @@ final class ReplayGate {
     private @Nullable Timer ticker;
     private long ticks;
     private int ticksBehindAnother;
+    private int movesWithoutAnswer;
     private boolean reading = true;
     private boolean closed;
 
@@ -226,6 +230,11 @@ final class ReplayGate {
         }
     }
 
+    /** The ticks for which the current replica may be silent. A big answer silences whichever replica makes it, and each move starts it again. */
+    private int patience() {
+        return SILENT_TICKS << Math.clamp(movesWithoutAnswer - 1L, 0, MOST_DOUBLINGS);
+    }
+
     private long needed() {
         return asked.getFirst().rest().upto();
     }
@@ -276,6 +285,7 @@ final class ReplayGate {
         }
         for (Peer peer : peers) {
             if (peer.canServe()) {
+                movesWithoutAnswer++;
                 moveTo(peer);
                 return;
             }
@@ -303,6 +313,7 @@ final class ReplayGate {
 
     private void onChunk(ReadProtocol.Chunk chunk) {
         Asked read = asked.removeFirst();
+        movesWithoutAnswer = 0;
         current.replayed = Math.max(current.replayed, read.rest().upto());
         peers.forEach(peer -> peer.refusal = null);
         if (chunk.rest() != null) {
@@ -319,6 +330,7 @@ final class ReplayGate {
 
     private void onPushed(ReadProtocol.Pushed pushed) {
         long head = pushed.end().head();
+        movesWithoutAnswer = 0;
         current.replayed = Math.max(current.replayed, head);
         if (!asked.isEmpty() && needed() <= head && age() <= LATE_TICKS) {
             askFavourite(needed());
@@ -354,7 +366,7 @@ final class ReplayGate {
         }
 
         boolean isAnswering() {
-            return link != null && quietTicks < SILENT_TICKS;
+            return link != null && quietTicks < (equals(current) ? patience() : SILENT_TICKS);
         }
 
         boolean canServe() {
@@ -388,7 +400,7 @@ final class ReplayGate {
             boolean isCurrent = equals(current);
             quietTicks += isCurrent ? 0 : 1;
             ticksSinceConnecting++;
-            if (quietTicks >= DEAD_TICKS && ticksSinceConnecting >= DEAD_TICKS) {
+            if (!isAnswering() && quietTicks >= DEAD_TICKS && ticksSinceConnecting >= DEAD_TICKS) {
                 disconnect();
             }
             if (lacksIt || (link == null && ticksSinceConnecting < RECONNECT_TICKS && quietTicks > RECONNECT_TICKS)) {
