@@ -22,5 +22,27 @@ Script: `wrong/gateway-goes-by-a-view-whose-drop-uncovered-a-namesake`. Found by
 
 **Test.** `norByOneThatHidAnotherOrIsHiddenNow`.
 
-**Cost.** Such a drop waits as a swap does, and so do its namesakes' readers, even by a full name (`promise/drop-in-another-schema-makes-a-qualified-name-unreadable`, open). Tables get no mark, since they must stay usable without the controller. So a gateway that is cut off with its shard can still show a view that a table now hides, or read a table that something else does.
-A followed table's arrival counts for nothing. **Open:** `wrong/cut-off-gateway-uses-a-table-that-a-namesake-hides`, for which no fix has been tried. The new name could wait until all gateways have heard.
+**Cost.** Such a drop waits as a swap does.
+
+## Tables, and readers by a full name
+
+Scripts: `wrong/cut-off-gateway-uses-a-table-that-a-namesake-hides` and `promise/drop-in-another-schema-makes-a-qualified-name-unreadable`. Found by models reading and testing that fix, which caused the second.
+
+**How it showed.** A cut-off gateway read a table that a new view had come before. And under two faults, dropping `dev.m` made `prod.m` unreadable.
+
+**Cause.** The mark was on an object, so it held up all its readers. For that reason tables got none, and a new table could also hide a view unnoticed.
+
+**Fix.** The mark is on the name that came or went (`Property.Contested`). It holds up only a statement that writes no schema, and searches that one and another. A name that hides a built-in table waits for all running gateways, since no shard takes part.
+A gateway that has restarted finds no table behind another schema until it has reached the controller.
+
+| Not chosen | Why |
+| --- | --- |
+| Ask the controller at each search that passes over a schema | Such sessions could not write through an outage of the controller. |
+| Fence the hidden table at its source | That would stop its full name too. |
+| Let the statement succeed, and only hold the name | The cut-off gateway would use the table after the answer. |
+
+**Tests.** In `RenamingSimulationTest`, `aSearchWaitsWhileAGatewayMayEndItElsewhere` and the three after it.
+
+**Cost.** Making a namesake of a built-in table takes one more change of the catalog, which was not timed. While a gateway is cut off or paused, it commits but gives `40003` after 5 s.
+
+**Left.** A followed table's arrival counts for nothing, since no statement of Freshet's makes it. Before the raise there are no marks.

@@ -19,7 +19,26 @@ Script: `wrong/new-meanings-show-apart-before-the-raise`. Found by a model readi
 **Cost**, until the raise. A statement that uses such a function waits for the fill, and gives `57P03` after 5 s. A swap takes one more change of the catalog, and holds up other DDL for 4.5 s if a gateway is away.
 At first it held up the controller's own changes too, and so the readers of a view that was switching (`promise/refused-swaps-keep-another-view-unreadable-before-the-raise`, found by a model testing the fix). Those now pass it.
 
-**Left.** A gateway that answers the roll call shows the old view until it has heard of the swap too, or that view takes a step. It is an instant, unless the gateway is cut off just then.
+## A block whose moment is from the fill
 
-**Open.** A model testing these fixes found two gaps, and no fix has been tried. A repeatable block's moment can be from before the switch, though the wait goes by the latest catalog (`wrong/repeatable-block-mixes-a-functions-meanings-before-the-raise`).
-And owners are compared only at the swap, and grants never (`security/dependents-go-by-the-copys-rights-after-a-swap-before-the-raise`).
+Script: `wrong/repeatable-block-mixes-a-functions-meanings-before-the-raise`. Found by a model testing these fixes.
+
+**Cause.** The wait went by the latest catalog, though a block's moment can be from before the switch. By reading, it also ended at the raise, which a fill can outlast.
+
+**Fix.** The block gets `40001` if the function was ahead at its moment. After the raise, a view still counts while it fills.
+
+**Test.** `RenamingSimulationTest.aFunctionThatIsAheadOfItsViewIsNotReadBesideIt`.
+
+Comparing owners at the swap [was not enough](dependents-go-by-the-copys-rights-after-a-swap-before-the-raise.md) either.
+
+## A cut just after the roll call
+
+Script: `wrong/gateway-cut-off-after-the-roll-call-misses-a-swap`. Found by reading the fix. **Open.**
+
+A gateway that has answered the roll call shows the old view until it has heard of the swap too, or that view takes a step. None of these ways was built:
+
+| Way | Why not |
+| --- | --- |
+| A gateway holds its readers from the roll call until it knows the outcome | Version 5's roll call can name no view, so all views would wait, for 4.5 s at each refused swap. |
+| The swap gives `40003` unless all have heard of its commit | Other sessions see the new view by then. |
+| The new name waits until all gateways have it | No message of version 5 tells a gateway that without a write to the catalog, and gateways of 0.4.0 would not wait. |

@@ -12,4 +12,18 @@ Script: `wrong/swap-before-the-raise-still-passes-dependents-on`. Found by a mod
 
 **Test.** `RenewalTest.laterTradesAndDropsDoNotHideAnEarlierReleasesTrade`, which needs the new class.
 
-**Cost.** The refusal also meets a third identical view that has dependents, which is open as `promise/swap-before-the-raise-blocks-the-drop-of-a-lookalike`. If a gateway of 0.4.0 made both swaps, nothing records the first.
+## The refusal met a third view
+
+Script: `promise/swap-before-the-raise-blocks-the-drop-of-a-lookalike`. Found by a model testing that fix, which caused it.
+
+**Cause.** Every view with the same query and any dependent counted as the twin's partner.
+
+**Fix.** The partner is the one with a dependent whose mark names the twin. **Test.** `RenewalTest.aThirdViewWithThatQueryIsNoPartOfTheTrade`.
+
+**Left.** If later swaps or drops have taken all those marks, the refusal is as wide as before. The twin's own mark could name its partner, but 0.4.0 would then take the twin for spared once that is dropped, and let a new view replace it.
+
+## Both swaps under 0.4.0
+
+Script: `wrong/second-swap-of-the-last-release-hides-the-first`. Found by reading the fix. **Open.**
+
+0.4.0's second swap overwrites the only record of the first. Its catalog is then the same as if the first view had been made apart and never swapped, where the dependents rightly follow the name. No answer suits both histories, and a refusal would meet every dbt project that has one model in two schemas.

@@ -81,6 +81,9 @@ public sealed interface CatalogEntry
         @Tag(32)
         @Since(6)
         RENOUNCED,
+        @Tag(33)
+        @Since(6)
+        CONTESTED,
         @Tag(40)
         FROZEN,
         @Tag(50)

@@ -1,7 +1,12 @@
 package io.freshet.plan;
 
+import java.util.Collections;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 
 /** Follows what uses what, through present and coming definitions. */
 public final class Dependents {
@@ -9,20 +14,28 @@ public final class Dependents {
 
     /** The views and functions that use a view, at any depth. */
     public static Set<Long> of(long relation, Catalog catalog) {
-        return of(Set.of(relation), catalog);
+        return of(Set.of(relation), catalog, (_, input) -> List.of(input));
     }
 
-    /** Those that use any of these, apart from these. */
-    static Set<Long> of(Set<Long> relations, Catalog catalog) {
+    /**
+     * Those that use any of these, apart from these.
+     *
+     * @param meant gives what a reader's input counts as
+     */
+    static Set<Long> of(Set<Long> relations, Catalog catalog, BiFunction<Long, Long, List<Long>> meant) {
         Set<Long> found = new LinkedHashSet<>(relations);
+        BiPredicate<Long, Stream<Long>> readsFound =
+                (reader, inputs) -> inputs.anyMatch(input -> !Collections.disjoint(found, meant.apply(reader, input)));
         for (int known = 0; known < found.size(); ) {
             known = found.size();
             catalog.definitions()
-                    .filter(view -> view.words().inlined().anyMatch(found::contains)
-                            || view.meanings().stream().anyMatch(input -> found.contains(input.relation())))
+                    .filter(view -> readsFound.test(
+                                    view.relation(), view.words().inlined())
+                            || readsFound.test(
+                                    view.relation(), view.meanings().stream().map(Reference::relation)))
                     .forEach(view -> found.add(view.relation()));
             catalog.inlined().stream()
-                    .filter(each -> each.query().inputs().anyMatch(found::contains))
+                    .filter(each -> readsFound.test(each.id(), each.query().inputs()))
                     .forEach(each -> found.add(each.id()));
         }
         found.removeAll(relations);

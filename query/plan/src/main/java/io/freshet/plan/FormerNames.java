@@ -28,19 +28,18 @@ final class FormerNames {
     void leave(QualifiedName name, boolean isStored) {
         noteLeft(name, isStored);
         noteLeft(bare(name), false);
-        inOtherSchemas(name).flatMap(other -> viewNamed(other).stream()).forEach(this::announce);
-        if (inOtherSchemas(name)
-                .anyMatch(other -> catalog.table(other.schema(), other.name()).isPresent())) {
-            outdateEarlierNames();
+        if (inOtherSchemas(name).anyMatch(other -> catalog.relationNamed(other).isPresent())) {
+            contest(name);
         }
     }
 
     /** @param isStored whether the view's store knows it by this name */
     void take(long view, QualifiedName name, boolean isStored) {
+        contestTables(name);
         boolean divides = wasLeft(name, false) || (!isStored && wasLeft(name, true));
         boolean isMadeAgain = !divides && wasLeft(name, true);
         if (hasNamesake(name) || (!divides && !isMadeAgain && wasLeft(bare(name), false))) {
-            announce(view);
+            contest(name);
         }
 
         if (divides) {
@@ -50,18 +49,25 @@ final class FormerNames {
         }
     }
 
-    /** A statement that finds the table may have found a view before. Tables are used without the controller, so it gets no mark. */
+    /** A statement that finds the table may have found a view before. */
     void takeTable(TableDef table) {
         QualifiedName name = new QualifiedName(table.source(), table.name());
+        contestTables(name);
         if (hasNamesake(name) || wasLeft(bare(name), false)) {
-            outdateEarlierNames();
+            contest(name);
         }
     }
 
     /** A call may now find any other function of that name, or a built-in one. */
     void leaveFunction(long function, QualifiedName name) {
         noteLeft(ofFunction(name), false);
-        overloadsOf(name).filter(other -> other != function).forEach(this::announce);
+        overloadsOf(name).filter(other -> other.id() != function).forEach(other -> {
+            if (other.name().equals(name)) {
+                announce(other.id());
+            } else {
+                contest(name);
+            }
+        });
         outdateEarlierNames();
     }
 
@@ -83,11 +89,10 @@ final class FormerNames {
         return new QualifiedName("*", name.name());
     }
 
-    private Stream<Long> overloadsOf(QualifiedName name) {
+    private Stream<InlinedDef> overloadsOf(QualifiedName name) {
         return catalog.inlined().stream()
                 .filter(each -> each instanceof InlinedDef.Function
-                        && each.name().name().equals(name.name()))
-                .map(InlinedDef::id);
+                        && each.name().name().equals(name.name()));
     }
 
     private boolean hasNamesake(QualifiedName name) {
@@ -112,6 +117,35 @@ final class FormerNames {
             catalog.set(new Property.Passing(object, catalog.version()));
         }
         outdateEarlierNames();
+    }
+
+    /** The same, for a statement that looks for the name in this schema and others. */
+    private void contest(QualifiedName name) {
+        if (ClusterVersion.spoken() >= 6) {
+            catalog.set(new Property.Contested(name, catalog.version(), false));
+        }
+        outdateEarlierNames();
+    }
+
+    private void contestTables(QualifiedName name) {
+        if (ClusterVersion.spoken() >= 6 && mayHideTableOf(catalog, name)) {
+            catalog.set(new Property.Contested(name, catalog.version(), true));
+        }
+    }
+
+    private static boolean mayHideTableOf(Catalog catalog, QualifiedName name) {
+        return catalog.sources.stream()
+                .anyMatch(source ->
+                        !source.equals(name.schema()) && NameSearch.isBuiltInTable(source, name.name(), catalog));
+    }
+
+    /** A name that was in use before the batch hides no more than it did, and no gateway has used a table that the batch has made. */
+    private void settleHiddenTables(Catalog before) {
+        catalog.properties(Property.Contested.class)
+                .filter(mark -> mark.hidesTable() && mark.version() == catalog.version())
+                .filter(mark -> before.relationNamed(mark.name()).isPresent() || !mayHideTableOf(before, mark.name()))
+                .toList()
+                .forEach(mark -> catalog.properties.compute(mark.key(), (key, _) -> before.properties.get(key)));
     }
 
     /** A gateway that lacks this change then shows no later moment. */
@@ -149,6 +183,7 @@ final class FormerNames {
 
     /** Ends a batch. Marks the names that it has passed on, and notes which of them read no source that they did not read before. */
     void settle(Catalog before) {
+        settleHiddenTables(before);
         if (ClusterVersion.spoken() < 6 || catalog.namesVersion() < catalog.version()) {
             return;
         }

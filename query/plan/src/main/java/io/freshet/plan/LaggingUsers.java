@@ -1,5 +1,6 @@
 package io.freshet.plan;
 
+import io.freshet.core.ClusterVersion;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -16,7 +17,9 @@ final class LaggingUsers {
                 catalog.inlined().stream().map(each -> each.query().edition()).collect(Collectors.toSet());
         Set<Long> ahead = new HashSet<>();
         for (ViewDef view : catalog.views()) {
-            if (view.failure() != null || present.containsAll(view.words().editions())) {
+            if (view.failure() != null
+                    || present.containsAll(view.words().editions())
+                    || !followsLater(view, catalog)) {
                 continue;
             }
 
@@ -32,5 +35,12 @@ final class LaggingUsers {
             }
         }
         return ahead;
+    }
+
+    /** A fill may outlast the raise. A switch that commits with its transaction holds up the view's own readers instead. */
+    private static boolean followsLater(ViewDef view, Catalog catalog) {
+        Replacements replacements = catalog.replacements();
+        return ClusterVersion.spoken() < 6
+                || (replacements.draftOf(view).isPresent() && !replacements.isLeftBehind(view));
     }
 }

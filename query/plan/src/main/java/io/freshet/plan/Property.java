@@ -154,6 +154,30 @@ public sealed interface Property extends CatalogEntry {
         }
     }
 
+    /**
+     * In this version of the catalog, something with a namesake in another schema took this name or left it. It is like {@link Passing},
+     * but holds up only a {@link NameSearch search} that some gateway may still end elsewhere.
+     *
+     * @param hidesTable whether that namesake is a built-in table, which a gateway uses without hearing from any shard
+     */
+    @Tag(98)
+    @Since(6)
+    record Contested(QualifiedName name, long version, boolean hidesTable) implements Property {
+        static Key keyOf(QualifiedName name, boolean hidesTable) {
+            return new Key(Kind.CONTESTED, hidesTable ? 1 : 0, name.toString());
+        }
+
+        @Override
+        public long object() {
+            return CatalogObject.DATABASE.id();
+        }
+
+        @Override
+        public Key key() {
+            return keyOf(name, hidesTable);
+        }
+    }
+
     /** See {@link Catalog#namesVersion}. */
     @Tag(26)
     record NamesVersion(long version) implements Property {

@@ -20,11 +20,15 @@ import org.jspecify.annotations.Nullable;
 public final class Rights {
     private final Catalog catalog;
 
+    /** It is kept with the catalog, since what it works out is asked for each input of each stored query. */
+    final FinalTrades finalTrades;
+
     /** The views whose owners may no longer read all that they are made of, and those that are made of such views. */
     private volatile @Nullable Set<Long> withheld;
 
     Rights(Catalog catalog) {
         this.catalog = catalog;
+        this.finalTrades = new FinalTrades(catalog);
     }
 
     /** An index belongs to whoever owns its view. */
@@ -104,14 +108,20 @@ public final class Rights {
         if (listed.equals(Catalog.DEFAULT_PATH)) {
             return Catalog.DEFAULT_PATH;
         }
-        return listed.stream()
-                .map(name -> name.equals("$user")
-                        ? catalog.roles().find(role).map(RoleDef::name).orElse("")
-                        : name)
+        return schemasListed(role, listed).stream()
                 .filter(name -> Catalog.SYSTEM_SCHEMAS.contains(name)
                         || catalog.schemaNamed(name)
                                 .filter(id -> allows(role, Privilege.USAGE, id))
                                 .isPresent())
+                .toList();
+    }
+
+    /** The same, with those that don't exist or that it may not use. */
+    public List<String> schemasListed(long role, List<String> listed) {
+        return listed.stream()
+                .map(name -> name.equals("$user")
+                        ? catalog.roles().find(role).map(RoleDef::name).orElse("")
+                        : name)
                 .distinct()
                 .toList();
     }
@@ -150,7 +160,7 @@ public final class Rights {
         for (ViewDef view : catalog.views()) {
             long owner = ownerOf(view.relation());
             if (!(catalog.roles().isSuperuser(owner) && view.words().editions().isEmpty())
-                    && !mayReadAll(owner, owner, view.words(), view.meanings(), new HashSet<>())) {
+                    && !mayReadAll(owner, owner, view.relation(), view.words(), view.meanings(), new HashSet<>())) {
                 found.add(view.relation());
             }
         }
@@ -159,21 +169,23 @@ public final class Rights {
             if (!view.asInvoker()
                     && !mayReadNamed(
                             ownerOf(view.id()),
+                            view.id(),
                             view.query().wording(),
                             view.query().references())) {
                 found.add(view.id());
             }
         }
         // Whoever owns them, since they would pass its rows on.
-        found.addAll(Dependents.of(found, catalog));
+        found.addAll(Dependents.of(found, catalog, finalTrades::statedInputs));
         return found;
     }
 
-    private boolean mayReadNamed(long role, Wording wording, List<Reference> references) {
+    private boolean mayReadNamed(long role, long query, Wording wording, List<Reference> references) {
         return references.stream()
                 .filter(input ->
                         (wording.mentions().isEmpty() || wording.names(input)) && catalog.hasRelation(input.relation()))
-                .allMatch(input -> allows(role, Privilege.SELECT, input.relation()));
+                .flatMap(input -> finalTrades.statedInputs(query, input.relation()).stream())
+                .allMatch(input -> allows(role, Privilege.SELECT, input));
     }
 
     /**
@@ -181,17 +193,21 @@ public final class Rights {
      * @param visited each inlined query that has been looked into, with the role that reads for it
      */
     private boolean mayReadAll(
-            long caller, long role, Wording wording, List<Reference> references, Set<List<Long>> visited) {
-        return mayReadNamed(role, wording, references)
-                && wording.inlined().flatMap(id -> catalog.inlined(id).stream()).allMatch(inner -> {
-                    long reader = inner.asInvoker() ? caller : ownerOf(inner.id());
-                    return !visited.add(List.of(inner.id(), reader))
-                            || mayReadAll(
-                                    caller,
-                                    reader,
-                                    inner.query().wording(),
-                                    inner.query().references(),
-                                    visited);
-                });
+            long caller, long role, long query, Wording wording, List<Reference> references, Set<List<Long>> visited) {
+        return mayReadNamed(role, query, wording, references)
+                && wording.inlined()
+                        .flatMap(id -> finalTrades.statedInputs(query, id).stream())
+                        .flatMap(id -> catalog.inlined(id).stream())
+                        .allMatch(inner -> {
+                            long reader = inner.asInvoker() ? caller : ownerOf(inner.id());
+                            return !visited.add(List.of(inner.id(), reader))
+                                    || mayReadAll(
+                                            caller,
+                                            reader,
+                                            inner.id(),
+                                            inner.query().wording(),
+                                            inner.query().references(),
+                                            visited);
+                        });
     }
 }

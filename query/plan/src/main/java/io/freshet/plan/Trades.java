@@ -3,6 +3,7 @@ package io.freshet.plan;
 import io.freshet.core.ClusterVersion;
 import io.freshet.plan.access.Need;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,20 +44,27 @@ public final class Trades {
     }
 
     /** The view that a stored query which reads this one was told to read. Its owner and grants count for that query. */
-    public long statedInput(long relation) {
-        return keeping(relation).map(Property.Traded::twin).orElse(relation);
+    public long statedInput(long reader, long relation) {
+        return statedInputs(reader, relation).findFirst().orElseThrow();
     }
 
-    /** The same, for what a stored query needs. */
-    public Need statedNeed(Need need) {
-        return keeping(catalog.relationOf(need.object()))
-                .map(trade -> new Need(need.privilege(), trade.twin()))
-                .orElse(need);
+    /** The same, for what a stored query needs. Where it could be one of several views, all count. */
+    public Stream<Need> statedNeeds(long reader, Need need) {
+        long relation = catalog.relationOf(need.object());
+        return statedInputs(reader, relation)
+                .map(input -> input == relation ? need : new Need(need.privilege(), input));
+    }
+
+    private Stream<Long> statedInputs(long reader, long relation) {
+        return catalog.rights().finalTrades.statedInputs(reader, relation).stream()
+                .map(input -> keeping(input).map(Property.Traded::twin).orElse(input));
     }
 
     /** For each twin, the view that its dependents have once it is dropped. */
     public Map<Long, Long> heirs() {
-        return open().collect(Collectors.toMap(Property.Traded::twin, Property.Traded::object));
+        Map<Long, Long> heirs = new HashMap<>(catalog.rights().finalTrades.heirs());
+        open().forEach(trade -> heirs.put(trade.twin(), trade.object()));
+        return heirs;
     }
 
     Optional<Property.Traded> keeping(long view) {

@@ -149,7 +149,8 @@ public final class Twins {
                                         trade.name().name()),
                                 new CatalogChange.Rename(other, aside.schema(), aside.name())),
                         pass(other, kept),
-                        pass(kept, other))
+                        pass(kept, other),
+                        new FinalTrades(catalog).exchangingMarks(kept, other))
                 .flatMap(changes -> changes)
                 .toList();
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
+import io.freshet.core.SqlException;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -296,6 +298,64 @@ class RenewalTest {
         }
         assertThat(bind(catalog, "DROP " + kind + " live, aside CASCADE")).isNotEmpty();
         assertThat(bind(catalog, "DROP " + kind + " side CASCADE")).isNotEmpty();
+    }
+
+    @Test
+    void aThirdViewWithThatQueryIsNoPartOfTheTrade() {
+        define("CREATE VIEW live AS TABLE s.t; CREATE VIEW above AS TABLE live");
+        define("CREATE VIEW third AS TABLE s.t; CREATE VIEW beside AS TABLE third");
+        tradeFinally("VIEW", "live", "TABLE s.t", "aside");
+
+        define("DROP VIEW third CASCADE");
+        assertThatThrownBy(() -> define("DROP VIEW live CASCADE")).hasMessageContaining("was made on");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "VIEW, VIEW",
+        "VIEW, MATERIALIZED VIEW",
+        "MATERIALIZED VIEW, VIEW",
+        "MATERIALIZED VIEW, MATERIALIZED VIEW"
+    })
+    void eachDependentGoesByTheRightsOfTheViewThatItWasMadeOn(String kind, String dependent) {
+        define("CREATE ROLE alice; CREATE ROLE bob; CREATE %s live AS TABLE s.t".formatted(kind));
+        define("GRANT SELECT ON live TO alice");
+        define("CREATE %1$s early AS TABLE live; CREATE %1$s remade AS SELECT id FROM live".formatted(dependent));
+        tradeFinally(kind, "live", "TABLE s.t", "aside");
+        tradeFinally(dependent, "remade", "SELECT id FROM live", "former");
+        define("CREATE %s late AS TABLE live".formatted(dependent));
+        List<String> all = List.of("early", "former", "remade", "late");
+        all.forEach(view -> define("ALTER TABLE " + view + " OWNER TO alice"));
+
+        assertThat(all).filteredOn(this::mayAliceRead).containsExactly("early", "former");
+        define("GRANT SELECT ON live TO alice; ALTER TABLE live OWNER TO bob");
+        assertThat(all).filteredOn(this::mayAliceRead).containsExactly("early", "former");
+        define("ALTER TABLE live OWNER TO freshet; ALTER TABLE aside OWNER TO bob");
+        assertThat(all).filteredOn(this::mayAliceRead).containsExactly("remade", "late");
+        define("ALTER TABLE aside OWNER TO freshet; REVOKE SELECT ON aside FROM alice");
+        assertThat(all).filteredOn(this::mayAliceRead).containsExactly("remade", "late");
+    }
+
+    private boolean mayAliceRead(String view) {
+        long alice = catalog.roles().find("alice").orElseThrow().id();
+        try {
+            var _ = Sql.bind(
+                    Sql.parse("TABLE " + view).getFirst(),
+                    new Environment(catalog, SystemObjects.NONE, ids::incrementAndGet).as(alice),
+                    List.of());
+        } catch (SqlException e) {
+            assertThat(e).hasMessageContaining("permission denied");
+            return false;
+        }
+        return catalog.rights()
+                .mayRead(
+                        alice,
+                        catalog.relationNamed(new QualifiedName(Catalog.PUBLIC, view))
+                                .orElseThrow());
+    }
+
+    private void define(String statements) {
+        Stream.of(statements.split("; ")).forEach(sql -> catalog = catalog.apply(bind(catalog, sql)));
     }
 
     @Test

@@ -183,7 +183,8 @@ final class CatalogSpread implements CatalogDesk.RollCall {
         release();
     }
 
-    private List<String> lacking(long version) {
+    /** The gateways that may be running without this version. */
+    List<String> lacking(long version) {
         return below(enforced, version);
     }
 

@@ -127,7 +127,8 @@ final class Context {
 
     final Set<Long> lent = new HashSet<>();
 
-    boolean usesSearchPath;
+    /** The names that have been looked for on the search path. */
+    final Set<String> searched = new LinkedHashSet<>();
 
     private final int parameters;
     private final List<SessionCall> sessionCalls = new ArrayList<>();
@@ -365,7 +366,8 @@ final class Context {
                 premises(),
                 Stream.concat(needs.stream(), callersNeeds.stream()).toList(),
                 lent.stream().filter(id -> !scanned.contains(id)).collect(Collectors.toSet()),
-                usesSearchPath ? environment.searchPath() : null,
+                searched.isEmpty() ? null : environment.searchPath(),
+                List.copyOf(searched),
                 !inlining.views.isEmpty(),
                 !inlining.versions.isEmpty(),
                 effects.kinds());

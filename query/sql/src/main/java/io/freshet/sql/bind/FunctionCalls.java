@@ -237,7 +237,7 @@ final class FunctionCalls {
             // Under whatever view it is called, it reads with the rights of the statement's own role.
             context.scanned.forEach(id -> context.needs.add(new Need(Privilege.SELECT, id)));
             context.needs.stream()
-                    .map(new Trades(context.catalog())::statedNeed)
+                    .flatMap(need -> new Trades(context.catalog()).statedNeeds(function.id(), need))
                     .forEach(context.callersNeeds::add);
             context.lent.addAll(context.scanned);
             context.scanned.clear();

@@ -13,9 +13,10 @@ import io.freshet.sql.ast.Query;
 import io.freshet.sql.syntax.Parser;
 import io.freshet.sql.syntax.Spans;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -54,7 +55,7 @@ final class Inlining {
     private final Map<String, Parser.Stored> parsed = new HashMap<>();
     private final Map<String, FunctionHeader> headers = new HashMap<>();
     private final Map<String, Long> weights = new HashMap<>();
-    private final Set<Long> open = new HashSet<>();
+    private final SequencedSet<Long> open = new LinkedHashSet<>();
     private int depth;
     private int uses;
     private long bytes;
@@ -104,6 +105,11 @@ final class Inlining {
     /** Whether this definition's own text is being bound. */
     boolean isOpen(long id) {
         return open.contains(id);
+    }
+
+    /** The definition whose text is being bound, if it is not the statement's own. */
+    Optional<Long> innermost() {
+        return open.reversed().stream().findFirst();
     }
 
     FunctionHeader headerOf(InlinedDef.Function function) {

@@ -45,7 +45,7 @@ final class Names {
                     .orElse(schema == null ? Catalog.PUBLIC : schema));
         }
         if (schema == null) {
-            context.usesSearchPath = true;
+            context.searched.add(name.name());
             return context.environment.searchPath();
         }
         catalog.schemaNamed(schema)

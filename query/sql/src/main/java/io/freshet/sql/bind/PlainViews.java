@@ -73,7 +73,10 @@ final class PlainViews {
 
     /** For a view that a stored query reads. */
     Input scanInput(InlinedDef.PlainView view) {
-        return scan(view, new Trades(context.catalog()).statedInput(view.id()));
+        return scan(
+                view,
+                new Trades(context.catalog())
+                        .statedInput(context.inlining.innermost().orElse(0L), view.id()));
     }
 
     /**
@@ -180,7 +183,7 @@ final class PlainViews {
                     references.requireNoneMissedBy(plan);
                     List<Need> needs = new ArrayList<>(inner.callersNeeds);
                     inner.needsOf(plan)
-                            .map(new Trades(catalog)::statedNeed)
+                            .flatMap(need -> new Trades(catalog).statedNeeds(stated, need))
                             .forEach(
                                     view.asInvoker()
                                             ? needs::add

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param needs the privileges that its plan doesn't show
  * @param lent the ids that its plan scans only for plain views, whose owners may read them
  * @param searchPath the one that it was bound under; null if it has no name that could depend on that
+ * @param searched those names
  * @param hidesRows whether it reads a plain view, which may keep rows from its reader
  * @param inlines whether it uses a plain view or a function in SQL
  */
@@ -24,6 +25,7 @@ public record Lookups(
         List<Need> needs,
         Set<Long> lent,
         @Nullable List<String> searchPath,
+        List<String> searched,
         boolean hidesRows,
         boolean inlines,
         Set<Effect> effects) {

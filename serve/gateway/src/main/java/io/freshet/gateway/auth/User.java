@@ -5,6 +5,7 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.plan.Catalog;
+import io.freshet.plan.NameSearch;
 import io.freshet.plan.Plan;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
@@ -61,6 +62,12 @@ public record User(long role, String name, long login) {
 
     public List<String> searchPath(Catalog catalog, Settings settings) {
         return catalog.rights().searchPath(roleIn(catalog), settings.searchPath());
+    }
+
+    public NameSearch searchFor(List<String> names, Catalog catalog, Settings settings) {
+        return names.isEmpty() || settings.searchPath().size() < 2
+                ? NameSearch.NONE
+                : NameSearch.of(names, catalog.rights().schemasListed(roleIn(catalog), settings.searchPath()));
     }
 
     public boolean isSuperuser(Catalog catalog) {

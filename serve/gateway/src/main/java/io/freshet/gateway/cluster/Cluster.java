@@ -24,6 +24,7 @@ import io.freshet.mirror.Mirror;
 import io.freshet.mirror.ViewRows;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.FollowedTables;
+import io.freshet.plan.NameSearch;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.Premise;
 import io.freshet.plan.ViewDef;
@@ -214,42 +215,61 @@ public final class Cluster {
     }
 
     /** Waits until no gateway can show what these names meant before. It fails with 57P03 if that takes long. */
-    public CompletableFuture<Done> awaitNames(Job job, List<Premise> names) {
+    public CompletableFuture<Done> awaitNames(Job job, List<Premise> names, NameSearch search) {
         long start = env.nanoTime();
         return Futures.repeat(() -> {
-            for (Premise name : names) {
-                SqlError reason = whyNotYet(name);
-                if (reason == null) {
-                    continue;
-                }
-                if (env.nanoTime() - start > NAMES_PATIENCE.toNanos()) {
-                    throw reason.toException();
-                }
-                return Futures.againAfter(job.sleep(NAMES_POLL));
+            SqlError reason = whyNotYet(search);
+            for (int i = 0; reason == null && i < names.size(); i++) {
+                reason = whyNotYet(names.get(i));
             }
-            return Futures.stop();
+            if (reason == null) {
+                return Futures.stop();
+            }
+            if (env.nanoTime() - start > NAMES_PATIENCE.toNanos()) {
+                throw reason.toException();
+            }
+            return Futures.againAfter(job.sleep(NAMES_POLL));
         });
+    }
+
+    /** Whether {@link #awaitNames} would not wait for it. */
+    public boolean isSettled(NameSearch search) {
+        return whyNotYet(search) == null;
+    }
+
+    private @Nullable SqlError whyNotYet(NameSearch search) {
+        Optional<String> hideable = controller.isCatalogConfirmed() ? Optional.empty() : search.hideableIn(catalog());
+        return hideable.isPresent()
+                ? unconfirmed(hideable.get())
+                : search.contestedIn(catalog()).map(Cluster::passing).orElse(null);
+    }
+
+    private static SqlError passing(String name) {
+        return new SqlError(
+                SqlState.CANNOT_CONNECT_NOW,
+                "\"" + name + "\" has a new meaning, but a gateway may still show the old one",
+                "The controller must reach this gateway, and all the others. Unless the name meant a table, every shard of the view store will do for those.");
+    }
+
+    private static SqlError unconfirmed(String name) {
+        return new SqlError(
+                SqlState.CANNOT_CONNECT_NOW,
+                "this gateway has not reached the controller since it started, so it can't tell what \"" + name
+                        + "\" means now");
     }
 
     private @Nullable SqlError whyNotYet(Premise name) {
         if (name.isPassingIn(catalog())) {
-            return new SqlError(
-                    SqlState.CANNOT_CONNECT_NOW,
-                    "\"" + name.subject() + "\" has a new meaning, but a gateway may still show the old one",
-                    "The controller must reach this gateway, and either all the others or every shard of the view store.");
+            return passing(name.subject());
         }
         if (!controller.isCatalogConfirmed()
                 && name.found()
                         .filter(id -> catalog().viewOfRelation(id).isPresent()
                                 || catalog().inlined(id).isPresent())
                         .isPresent()) {
-            return new SqlError(
-                    SqlState.CANNOT_CONNECT_NOW,
-                    "this gateway has not reached the controller since it started, so it can't tell what \""
-                            + name.subject() + "\" means now");
+            return unconfirmed(name.subject());
         }
-        if (ClusterVersion.spoken() < 6
-                && name.found().filter(catalog()::isAheadOfItsUsers).isPresent()) {
+        if (name.found().filter(catalog()::isAheadOfItsUsers).isPresent()) {
             return new SqlError(
                     SqlState.CANNOT_CONNECT_NOW,
                     "\"" + name.subject() + "\" has a new meaning, but a materialized view still shows the old one",

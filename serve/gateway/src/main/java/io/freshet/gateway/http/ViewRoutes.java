@@ -20,6 +20,7 @@ import io.freshet.mirror.SubscriptionRequest;
 import io.freshet.mirror.ViewRows;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.JsonRows;
+import io.freshet.plan.NameSearch;
 import io.freshet.plan.ViewDef;
 import io.netty.buffer.ByteBufUtil;
 import java.util.List;
@@ -48,7 +49,7 @@ final class ViewRoutes {
         return ViewRequest.parse(job, exchange, cluster, name, user)
                 .thenCompose(request -> cluster.checkHistories(job, request.settings(), request.view()::sources)
                         .thenCompose(
-                                _ -> cluster.awaitNames(job, request.terms().premises()))
+                                _ -> cluster.awaitNames(job, request.terms().premises(), NameSearch.NONE))
                         .thenApply(_ -> request));
     }
 

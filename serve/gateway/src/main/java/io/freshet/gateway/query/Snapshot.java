@@ -167,14 +167,23 @@ public final class Snapshot implements AutoCloseable {
 
     /** A view or function that a name has come to mean since the moment would not agree with earlier reads. Tables are checked as they are read. */
     public void requireNames(List<Premise> premises) {
+        if (pinned == null) {
+            return;
+        }
+
         Catalog current = cluster.catalog();
         for (Premise premise : premises) {
             boolean isExempt = premise instanceof Premise.NameMeans name
-                    && (name.object() == null || current.table(name.object()).isPresent());
-            if (pinned != null && !isExempt && !premise.holdsIn(pinned.named)) {
+                    && (name.object() == null
+                            ? name.holdsIn(current)
+                            : current.table(name.object()).isPresent());
+            if (!isExempt && !premise.holdsIn(pinned.named)) {
                 throw premise.holdsIn(current)
                         ? conflict(premise.subject() + " was made, renamed or replaced after this transaction's moment")
                         : Cluster.namesChanged();
+            }
+            if (premise.found().filter(pinned.named::isAheadOfItsUsers).isPresent()) {
+                throw conflict(premise.subject() + " was being replaced at this transaction's moment");
             }
         }
     }

@@ -26,7 +26,12 @@ final class InlinedNames {
         return job.await(session.cluster.controller().refreshCatalog()).thenApply(_ -> {
             Catalog current = session.transactions.current().catalog();
             for (Premise premise : lookups.premises()) {
-                if (premise.found().flatMap(planned.catalog()::inlined).isPresent() && !premise.holdsIn(current)) {
+                boolean wasPassedOver = premise instanceof Premise.NameMeans name && name.object() == null;
+                if ((wasPassedOver
+                                || premise.found()
+                                        .flatMap(planned.catalog()::inlined)
+                                        .isPresent())
+                        && !premise.holdsIn(current)) {
                     throw Cluster.namesChanged();
                 }
             }

@@ -138,6 +138,7 @@ final class PreparedCommit {
                     || !modify.returned().isEmpty()
                     || !planned.prepared().sessionCalls().isEmpty()
                     || planned.prepared().lookups().inlines()
+                    || !session.cluster.isSettled(session.searchOf(planned))
                     || !planned.shape().parameters().equals(types)
                     || prepared.shape().takesAnEnum()
                     || bind.values().size() != types.size()

@@ -12,10 +12,12 @@ import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.net.Output;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.gateway.statement.CachedStatement;
+import io.freshet.gateway.statement.Planned;
 import io.freshet.gateway.system.Caller;
 import io.freshet.gateway.transaction.Transactions;
 import io.freshet.gateway.wire.Backend;
 import io.freshet.gateway.wire.Backend.TransactionStatus;
+import io.freshet.plan.NameSearch;
 import io.freshet.runtime.Timer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -212,5 +214,9 @@ final class Session {
             habit.endTransaction();
         }
         output.flush();
+    }
+
+    NameSearch searchOf(Planned planned) {
+        return caller.user().searchFor(planned.prepared().lookups().searched(), planned.catalog(), settings);
     }
 }

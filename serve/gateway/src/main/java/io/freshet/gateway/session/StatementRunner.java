@@ -137,7 +137,8 @@ final class StatementRunner {
                 invocation.parameters(), session.transactions.current().nowMicros());
         if (planned.prepared().statement() instanceof Bound.Modify
                 && planned.prepared().sessionCalls().isEmpty()
-                && !planned.prepared().lookups().inlines()) {
+                && !planned.prepared().lookups().inlines()
+                && session.cluster.isSettled(session.searchOf(planned))) {
             return run(job, invocation.statement(), new Execution(planned, given));
         }
         Supplier<CompletableFuture<Result>> run =
@@ -156,14 +157,14 @@ final class StatementRunner {
     private CompletableFuture<Done> awaitNames(Job job, Invocation invocation, Planned planned) {
         if (planned.prepared().statement() instanceof Bound.Modify) {
             return session.cluster
-                    .awaitNames(job, planned.prepared().lookups().premises())
+                    .awaitNames(job, planned.prepared().lookups().premises(), session.searchOf(planned))
                     .thenCompose(_ -> InlinedNames.confirm(session, job, planned));
         }
         boolean changesNothing = planned.prepared().statement() instanceof Bound.Define define
                 && define.changes().stream().allMatch(Premise.class::isInstance);
         return invocation.statement().isDefinition() && !changesNothing
                 ? Futures.done()
-                : session.cluster.awaitNames(job, planned.prepared().lookups().premises());
+                : session.cluster.awaitNames(job, planned.prepared().lookups().premises(), session.searchOf(planned));
     }
 
     private static void checkShape(Invocation invocation, Planned planned) {

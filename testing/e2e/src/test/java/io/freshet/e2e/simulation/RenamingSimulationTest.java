@@ -2,14 +2,22 @@ package io.freshet.e2e.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.controller.client.CatalogWriter;
 import io.freshet.gateway.cluster.ViewRenewal;
 import io.freshet.gateway.statement.Statements;
+import io.freshet.plan.CatalogChange;
 import io.freshet.plan.Replacements;
+import io.freshet.runtime.Env;
 import io.freshet.sim.Simulation;
+import io.freshet.sql.Sql;
+import io.freshet.sql.bound.Bound;
+import io.freshet.sql.bound.Environment;
+import io.freshet.sql.bound.SystemObjects;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -494,6 +502,73 @@ class RenamingSimulationTest {
         assertThat(two.run(query).state()).isEqualTo("57P03");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        gateway-2            | item | SELECT 1                       | CREATE VIEW public.item AS TABLE next
+        gateway-2            | item | SELECT 1                       | ALTER TABLE next RENAME TO item
+        gateway-2            | item | SELECT 1                       | CREATE TABLE b.item (n int PRIMARY KEY)
+        'gateway-2|store-.*' | x    | CREATE VIEW a.x AS TABLE live  | CREATE TABLE b.x (n int PRIMARY KEY)
+        'gateway-2|store-.*' | item | CREATE VIEW item AS TABLE live | DROP VIEW public.item
+        """)
+    void aSearchWaitsWhileAGatewayMayEndItElsewhere(String unreached, String name, String before, String change) {
+        succeed(one, "SET search_path = public, b, a; " + before);
+        sim.network().cut((from, to) -> from.startsWith("controller-") && to.matches(unreached));
+
+        assertThat(one.run(change).state()).isEqualTo("40003");
+        assertThat(one.run("TABLE " + name).state()).isEqualTo("57P03");
+        assertThat(one.run("INSERT INTO " + name + " VALUES (7)").succeeded()).isFalse();
+        succeed(one, "INSERT INTO a.item VALUES (2)");
+        sim.network().heal();
+        succeed(one, "TABLE " + name);
+    }
+
+    @Test
+    void aSearchThatFindsWhatItDidDoesNotWait() {
+        sim.network().cut((from, to) -> from.startsWith("controller-") && to.equals("gateway-2"));
+        assertThat(one.run("CREATE TABLE b.item (n int PRIMARY KEY)").state()).isEqualTo("40003");
+
+        succeed(one, "SET search_path = a, b; TABLE item");
+        succeed(one, "SET search_path = public, b; TABLE item");
+        succeed(one, "SET search_path = public, b, a; TABLE b.item");
+        succeed(one, SWAP);
+        assertThat(succeed(one, "TABLE live")).isEqualTo("-1");
+    }
+
+    @Test
+    void aGatewayThatHasEndedHoldsUpNoNamesakeAndMissesNone() {
+        sim.runFor(Duration.ofSeconds(1));
+        sim.node("gateway-2").kill();
+        succeed(one, "CREATE TABLE b.item (n int PRIMARY KEY)");
+
+        sim.network().cut((from, to) -> from.startsWith("controller-") && to.equals("gateway-2"));
+        sim.node("gateway-2").restart();
+        sim.runFor(Duration.ofSeconds(1));
+        SqlClient first = SqlClient.patient(sim, gateways, "gateway-2");
+        succeed(first, "SET search_path = b, a");
+
+        assertThat(first.run("INSERT INTO item VALUES (2)").state()).isEqualTo("57P03");
+        succeed(first, "SET search_path = a, b; INSERT INTO item VALUES (2)");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        VIEW %s.m AS TABLE a.item            | VIEW dev.m     | TABLE %sm
+        FUNCTION %s.m() RETURNS int RETURN 1 | FUNCTION dev.m | SELECT %sm()
+        """)
+    void aDropHoldsUpOnlyThoseWhoSearchItsSchema(String definition, String dropped, String read) {
+        Stream.of("dev", "prod")
+                .forEach(
+                        schema -> succeed(one, "CREATE SCHEMA " + schema + "; CREATE " + definition.formatted(schema)));
+        sim.network().cut((from, to) -> from.startsWith("controller-") && to.matches("gateway-2|store-.*"));
+        assertThat(one.run("DROP " + dropped).state()).isEqualTo("40003");
+
+        assertThat(succeed(one, "SET search_path = public, prod; " + read.formatted("")))
+                .isEqualTo("1");
+        assertThat(succeed(one, "SET search_path = dev, prod; " + read.formatted("prod.")))
+                .isEqualTo("1");
+        assertThat(one.run(read.formatted("")).state()).isEqualTo("57P03");
+    }
+
     @Test
     void aSecondTryDoesNotSucceedBeforeItsNameHasPassed() {
         sim.network().cut((from, to) -> from.startsWith("controller-") && to.matches("gateway-2|store-.*"));
@@ -531,6 +606,37 @@ class RenamingSimulationTest {
         assertThat(one.run(TIMES.formatted(2)).state()).isEqualTo("40003");
         assertThat(one.run("INSERT INTO a.item VALUES (times(7)) RETURNING n").state())
                 .isEqualTo("57P03");
+    }
+
+    /** The two changes leave what one replacement did before version 6. */
+    @Test
+    void aFunctionThatIsAheadOfItsViewIsNotReadBesideIt() {
+        defineViewOverFunction();
+        Bound.Define bound = (Bound.Define) Sql.bind(
+                        Sql.parse(TIMES.formatted(2)).getFirst(),
+                        new Environment(gateways.catalog(), SystemObjects.NONE, () -> Statements.newId(sim.random())),
+                        List.of())
+                .statement();
+        Env env = sim.node("gateway-1").instance(Clients.class).env;
+        env.execute(() -> {
+            var _ = new CatalogWriter(env)
+                    .commit(
+                            bound.changes().stream()
+                                    .filter(CatalogChange.DefineInlined.class::isInstance)
+                                    .toList(),
+                            null);
+        });
+        sim.runFor(Duration.ofSeconds(1));
+        sim.network().cut((from, to) -> from.startsWith("worker-") && to.startsWith("store-"));
+        List<SqlClient.Answer> replaced = new ArrayList<>();
+        one.query("CREATE OR REPLACE MATERIALIZED VIEW scaled AS SELECT times(n) FROM a.item", replaced::add);
+        sim.runFor(Duration.ofSeconds(1));
+
+        assertThat(two.run("SELECT times(1) FROM scaled").state()).isEqualTo("57P03");
+        assertThat(succeed(two, "BEGIN READ ONLY; TABLE scaled")).isEqualTo("1");
+        sim.network().heal();
+        sim.runUntil(() -> !replaced.isEmpty());
+        assertThat(two.run("SELECT times(1) FROM scaled").state()).isEqualTo("40001");
     }
 
     private void defineViewOverFunction() {
