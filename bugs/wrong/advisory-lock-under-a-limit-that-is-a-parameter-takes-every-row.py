@@ -5,7 +5,6 @@ Steps: two sessions claim 2 of 20 jobs each, by WITH c AS (SELECT ... WHERE pg_t
 BUG_CONTROL=1 writes the number out. Expected: as in PostgreSQL, each gets two jobs, and there are 4 locks.
 Got: the first holds all 20, of which it knows two, and the second gets no job. Release 0.4.0 refuses these queries.
 Cause: such a limit is bound as a filter over numbered rows (Selection.byNumber), and ActingCalls.underLimits knows only a constant one.
-Now only the last form differs: it is refused.
 """
 
 import os

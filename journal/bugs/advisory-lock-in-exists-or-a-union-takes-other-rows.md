@@ -20,4 +20,4 @@ And the fix had taken an inner limit away, so a condition above could drop a row
 
 **Cost.** None for other queries. A correlated subquery may raise an error for an outer row whose lock then turns out to be taken.
 
-**Left.** Below a full join, a window, a `GROUP BY`, an uncorrelated `IN` or a limit of its own, a call is made whatever the outer limit, as it is in PostgreSQL's plans that hash or sort.
+**Left.** Below a full join, a window, a `GROUP BY`, an uncorrelated `IN` or a limit of its own, a call is made whatever the outer limit, as it is in PostgreSQL's plans that hash or sort. Most of that ended with [the new design](../advisory-locks-under-limits.md).

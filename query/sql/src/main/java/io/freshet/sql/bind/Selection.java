@@ -9,6 +9,8 @@ import io.freshet.expr.SqlType;
 import io.freshet.plan.JoinKind;
 import io.freshet.plan.Plan;
 import io.freshet.plan.SortKey;
+import io.freshet.plan.WindowCall;
+import io.freshet.sql.bound.ActingMark;
 import io.freshet.sql.rel.ColumnIds;
 import io.freshet.sql.rel.Conditions;
 import io.freshet.sql.rel.Extension;
@@ -123,17 +125,36 @@ record Selection(Rel rel, List<Field> fields, List<Sort> order, Expr offset, Exp
     /** Counts that are known only later, such as parameters, filter the numbered rows. */
     private Rel byNumber(Rel rows, List<SortKey> keys, Context context) {
         Column number = context.ids.fresh(SqlType.INT8);
-        Expr place =
-                context.resolver.operator("-", number, new Expr.Coalesce(List.of(offset, Exprs.int8(0)), SqlType.INT8));
-        Expr most = new Expr.Coalesce(List.of(limit, Exprs.int8(Plan.TopK.NO_LIMIT)), SqlType.INT8);
         Expr wanted = Exprs.and(
-                new Expr.Compare(Comparison.GREATER, place, Exprs.int8(0)),
-                new Expr.Compare(Comparison.LESS_OR_EQUAL, place, most));
-        return context.subqueries.filter(rows.topK(List.of(), keys, 0, Plan.TopK.NO_LIMIT, number), wanted);
+                new Expr.Compare(Comparison.GREATER, placeOf(number, context), Exprs.int8(0)),
+                isWithinLimit(number, context));
+        // Over calls with an effect, a top-k without an order would only tell the rows apart.
+        Rel numbered = rows.acts()
+                ? ranked(rows, keys, WindowCall.Ranking.ROW_NUMBER, number)
+                : rows.topK(List.of(), keys, 0, Plan.TopK.NO_LIMIT, number);
+        return context.subqueries.filter(numbered, wanted);
+    }
+
+    private static Rel ranked(Rel rows, List<SortKey> keys, WindowCall.Ranking ranking, Column as) {
+        return rows.window(List.of(), keys, List.of(new WindowCall.Rank(ranking)), List.of(as));
+    }
+
+    private Expr placeOf(Expr number, Context context) {
+        return context.resolver.operator("-", number, new Expr.Coalesce(List.of(offset, Exprs.int8(0)), SqlType.INT8));
+    }
+
+    private Expr isWithinLimit(Column number, Context context) {
+        return new Expr.Compare(
+                Comparison.LESS_OR_EQUAL,
+                placeOf(rel.acts() && !limit.equals(NO_COUNT) ? ActingMark.PLACE.on(number) : number, context),
+                new Expr.Coalesce(List.of(limit, Exprs.int8(Plan.TopK.NO_LIMIT)), SqlType.INT8));
     }
 
     /** FETCH ... WITH TIES: every row past the offset that has the same first {@code written} keys as one within the limit. */
     Selection withTies(int written, Context context) {
+        if (rel.acts()) {
+            return byRank(written, context);
+        }
         Selection rest = new Selection(rel, fields, order, offset, NO_COUNT).cutKeepingOrder(context);
         Selection top =
                 new Selection(rel, List.of(), order.subList(0, written), offset, limit).cutKeepingOrder(context);
@@ -142,6 +163,18 @@ record Selection(Rel rel, List<Field> fields, List<Sort> order, Expr offset, Exp
         Expr ties = Exprs.and(Conditions.same(Lists.map(rest.order.subList(0, written), Sort::value), copies));
         Rel rows = rest.rel.join(JoinKind.SEMI, top.rel.project(topKeys, copies), ties);
         return new Selection(rows, fields, rest.order, NO_COUNT, NO_COUNT);
+    }
+
+    /** The same without a second copy of the rows, which would make calls past the limit. */
+    private Selection byRank(int written, Context context) {
+        Extension input = new Extension(rel, context.ids);
+        List<SortKey> keys = input.keys(order.subList(0, written));
+        Column rank = context.ids.fresh(SqlType.INT8);
+        Expr takesAny = Exprs.not(Exprs.isTrue(new Expr.Compare(Comparison.EQUAL, limit, Exprs.int8(0))));
+        Rel rows = context.subqueries.filter(
+                ranked(input.rel(), keys, WindowCall.Ranking.RANK, rank),
+                Exprs.and(takesAny, isWithinLimit(rank, context)));
+        return new Selection(rows, fields, order, offset, NO_COUNT);
     }
 
     private static OptionalLong count(Expr count, long absent) {

@@ -7,6 +7,7 @@ import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.aggregate.AggregateKind;
+import io.freshet.expr.function.HostedCalls;
 import io.freshet.expr.resolve.Resolver;
 import io.freshet.plan.AggregateCall;
 import io.freshet.plan.JoinKind;
@@ -194,7 +195,7 @@ final class DependentJoins {
         SubqueryGate gate = new SubqueryGate(hazards, ids);
         Unnested unnested = unnest(gate.placedIn(inner), hazards);
         return new Unnested(
-                gate.openedBy(Domain.askingForNoCall(reaching(Rel.UNIT)), unnested.rel()), unnested.conditions());
+                gate.openedBy(Domain.askingForNoCall(reaching(Rel.UNIT), ids), unnested.rel()), unnested.conditions());
     }
 
     private Unnested unnest(Rel inner, Hazards hazards) {
@@ -207,7 +208,9 @@ final class DependentJoins {
 
     /** The outer rows that pass the guard, with the columns that this relation reads. */
     private Rel reaching(Rel inner) {
-        return (inner.dependsOn(subqueryColumns()) || guardReadsSubquery() ? outer : base).filter(guard);
+        Rel rows = inner.dependsOn(subqueryColumns()) || guardReadsSubquery() ? outer : base;
+        boolean mayWait = !guard.equals(Exprs.TRUE) && (rows.acts() || HostedCalls.actIn(guard));
+        return rows.filter(mayWait ? HostedCalls.mayHold(guard) : guard);
     }
 
     private boolean guardReadsSubquery() {

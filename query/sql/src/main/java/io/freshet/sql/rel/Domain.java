@@ -5,9 +5,9 @@ import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
-import io.freshet.expr.function.HostedCalls;
 import io.freshet.plan.JoinKind;
 import io.freshet.plan.Plan;
+import io.freshet.sql.bound.ActingMark;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -49,29 +49,22 @@ final class Domain {
         List<Expr> added = used.isEmpty() ? List.of(Exprs.TRUE) : spellings;
         List<Expr> keys = Lists.concat(used, added);
         Domain domain = new Domain(
-                askingForNoCall(outer).aggregate(keys, List.of(), Lists.concat(used, ids.freshFor(added))),
+                askingForNoCall(outer, ids).aggregate(keys, List.of(), Lists.concat(used, ids.freshFor(added))),
                 guarded,
                 ids);
         List<Column> copies = ids.freshFor(keys);
         return new Unnested(domain.pushAs(copies, subquery), Conditions.same(keys, copies));
     }
 
-    /** The outer query may stop at a LIMIT, so its copy must leave the calls in its conditions to it. */
-    static Rel askingForNoCall(Rel rel) {
+    /** The outer query may stop at a LIMIT, so its copy must leave the calls to it. */
+    static Rel askingForNoCall(Rel rel, ColumnIds ids) {
         if (!rel.acts()) {
             return rel;
         }
-        return Rel.of(
-                switch (rel.step()) {
-                    case Step.Filter(Rel input, Expr predicate) ->
-                        new Step.Filter(
-                                askingForNoCall(input),
-                                Exprs.and(Lists.map(
-                                        Exprs.conjuncts(predicate),
-                                        test -> HostedCalls.actIn(test) ? HostedCalls.mayHold(test) : test)));
-                    case Step other -> other.mapInputs(Domain::askingForNoCall);
-                },
-                rel.columns());
+        Column kept = ids.fresh(SqlType.BOOLEAN);
+        return rel.extend(List.of(Exprs.TRUE), List.of(kept))
+                .filter(ActingMark.COPY.on(kept))
+                .keep(rel.columns());
     }
 
     /** The rows of {@code rel} for each of the domain's rows, and that row after them. */

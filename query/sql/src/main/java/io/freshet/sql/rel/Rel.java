@@ -56,7 +56,9 @@ public final class Rel {
         }
         this.size = (int) operators;
         this.acts = inputs.stream().anyMatch(Rel::acts)
-                || step.expressions().stream().anyMatch(HostedCalls::actIn);
+                || step.expressions().stream().anyMatch(HostedCalls::actIn)
+                || (own instanceof Plan.Values values
+                        && values.rows().stream().flatMap(List::stream).anyMatch(HostedCalls::actIn));
     }
 
     /** A leaf is more than a scan if it stands for a plain view. */

@@ -1,19 +1,17 @@
 package io.freshet.gateway.statement;
 
 import io.freshet.core.SqlException;
-import io.freshet.expr.Comparison;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
-import io.freshet.expr.SqlType;
 import io.freshet.expr.function.HostedCalls;
 import io.freshet.expr.resolve.Resolver;
 import io.freshet.gateway.system.Demands;
 import io.freshet.plan.ColumnUse;
 import io.freshet.plan.Plan;
-import io.freshet.plan.SortKey;
 import io.freshet.plan.WindowCall;
+import io.freshet.sql.bound.ActingMark;
 import io.freshet.sql.bound.Bound;
-import java.util.ArrayList;
+import io.freshet.sql.rel.Lists;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -21,8 +19,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Rewrites a query so that it asks for just those calls with an effect that PostgreSQL would make. A call is made once its
@@ -30,10 +28,7 @@ import java.util.stream.Stream;
  * take no lock, equal rows would take it once, and a condition under a LIMIT would take every row's.
  */
 final class ActingCalls {
-    /** The limit of rows that are cut already. Unlike none, it keeps a condition above from dropping a row before its call is made. */
-    static final long ALREADY_CUT = Integer.MAX_VALUE;
-
-    private static final List<WindowCall> ROW_NUMBER = List.of(new WindowCall.Rank(WindowCall.Ranking.ROW_NUMBER));
+    static final List<WindowCall> ROW_NUMBER = List.of(new WindowCall.Rank(WindowCall.Ranking.ROW_NUMBER));
 
     private final Resolver resolver = new Resolver();
 
@@ -44,7 +39,7 @@ final class ActingCalls {
         Plan plan = calls.counted(forced(select.plan(), ColumnUse.all(select.plan())));
         return new Bound.Select(
                 select.columns(),
-                calls.lazily(calls.underLimits(plan), List.of(), select.order(), select.offset(), select.limit()),
+                Hoisting.limited(plan, select.order(), select.offset(), select.limit()),
                 select.order(),
                 select.offset(),
                 select.limit());
@@ -57,6 +52,10 @@ final class ActingCalls {
                 && ColumnUse.ofInputs(node, read).getLast().isEmpty()) {
             return new Plan.Join(
                     kind, forced(left, ColumnUse.ofInputs(node, read).getFirst()), right, condition);
+        }
+        if (node instanceof Plan.Filter(Plan outer, Expr mark) && ActingMark.COPY.isIn(mark)) {
+            // A copy must wait for no call that its original doesn't.
+            return new Plan.Filter(forced(outer, ColumnUse.all(outer)), mark);
         }
         BitSet unread = new BitSet();
         List<List<Expr>> rows = switch (node) {
@@ -72,9 +71,7 @@ final class ActingCalls {
         Iterator<BitSet> used = ColumnUse.ofInputs(node, needed).iterator();
         Plan plan = node.mapInputs(input -> forced(input, used.next()));
         for (int column : unread.stream().toArray()) {
-            Expr value = columnOf(plan, column);
-            plan = new Plan.Filter(
-                    plan, when(new Expr.IsNull(Exprs.errorOf(value)), Exprs.TRUE, new Expr.IsNull(value)));
+            plan = new Plan.Filter(plan, awaiting(List.of(columnOf(plan, column))));
         }
         return plan;
     }
@@ -85,12 +82,7 @@ final class ActingCalls {
             return node;
         }
         Plan plan = node.mapInputs(this::counted);
-        Set<Expr> calls = new LinkedHashSet<>();
-        var _ = plan.mapInputs(ActingCalls::blank).mapExpressions(expr -> {
-            Exprs.forEach(
-                    expr, part -> Stream.of(part).filter(Demands::isCounted).forEach(calls::add));
-            return expr;
-        });
+        Set<Expr> calls = partsOf(plan.mapInputs(ActingCalls::blank), Demands::isCounted);
         if (calls.isEmpty() || plan.inputs().stream().allMatch(ActingCalls::isOneRow)) {
             return plan;
         }
@@ -128,106 +120,18 @@ final class ActingCalls {
         return replacements.getOrDefault(expr, expr).mapChildren(child -> replaced(child, replacements));
     }
 
-    private Plan underLimits(Plan node) {
-        Plan plan = node.mapInputs(this::underLimits);
-        return switch (plan) {
-            case Plan.TopK top
-            when top.limit() != Plan.TopK.NO_LIMIT -> under(top, Exprs.int8(top.offset()), Exprs.int8(top.limit()));
-            case Plan.Filter(Plan input, Expr predicate) ->
-                Exprs.conjuncts(predicate).stream()
-                        .filter(ActingCalls::isLimit)
-                        .findFirst()
-                        .<Plan>map(limit -> new Plan.Filter(underCount(input, limit), predicate))
-                        .orElse(plan);
-            default -> plan;
-        };
-    }
-
-    /** A LIMIT that is no constant is bound as {@code number - offset <= coalesce(limit, none)}, over numbered rows. */
-    private static boolean isLimit(Expr test) {
-        return test instanceof Expr.Compare(Comparison operator, Expr place, Expr.Coalesce most)
-                && operator == Comparison.LESS_OR_EQUAL
-                && place.children().size() == 2
-                && most.children().getLast().equals(Exprs.int8(Plan.TopK.NO_LIMIT));
-    }
-
-    private Plan underCount(Plan rows, Expr test) {
-        if (rows instanceof Plan.Project(Plan input, List<Expr> outputs)) {
-            return new Plan.Project(underCount(input, Exprs.substitute(test, outputs)), outputs);
-        }
-        Expr place = test.children().getFirst();
-        Expr offset = place.children().getLast();
-        Expr limit = test.children().getLast().children().getFirst();
-        if (rows instanceof Plan.TopK top
-                && top.numbered()
-                && place.children().getFirst().equals(columnsOf(top).getLast())
-                && Exprs.columns(offset).isEmpty()
-                && Exprs.columns(limit).isEmpty()) {
-            return under(top, offset, limit);
-        }
-        if (!limit.equals(Exprs.nullOf(SqlType.INT8)) && numbersRowsThatWait(rows)) {
-            throw SqlException.unsupported(
-                    "an advisory lock in a condition, under a LIMIT or OFFSET that is a subquery,");
-        }
-        return rows;
-    }
-
-    private static boolean numbersRowsThatWait(Plan plan) {
-        if (plan instanceof Plan.TopK top) {
-            Hoisted rows = Hoisted.of(top.input());
-            return rows.waits(rows.condition());
-        }
-        return !plan.inputs().isEmpty() && numbersRowsThatWait(plan.inputs().getFirst());
-    }
-
-    private Plan under(Plan.TopK top, Expr offset, Expr limit) {
-        Plan first = lazily(top.input(), top.partition(), top.order(), offset, limit);
-        return first.equals(top.input())
-                        || !knownPartOf(top.order(), Hoisted.of(top.input())).equals(top.order())
-                ? top.mapInputs(_ -> first)
-                : new Plan.TopK(first, top.partition(), top.order(), top.offset(), ALREADY_CUT, top.numbered());
-    }
-
-    /** The rows that pass a condition or may yet are put in order, and only those that the limit takes depend on it. */
-    private Plan lazily(Plan plan, List<Integer> partition, List<SortKey> order, Expr offset, Expr limit) {
-        if (limit instanceof Expr.Literal none && none.value().isNull()) {
-            return plan;
-        }
-        Hoisted hoisted = Hoisted.of(plan);
-        Plan input = hoisted.rows();
-        Expr acting = hoisted.condition();
-        List<Expr> outputs = hoisted.outputs();
-        List<SortKey> known = knownPartOf(order, hoisted);
-        List<Expr> keys = Stream.concat(partition.stream(), known.stream().map(SortKey::column))
-                .map(outputs::get)
-                .toList();
-        if (!hoisted.waits(acting) || keys.stream().anyMatch(hoisted::waits)) {
-            return plan;
-        }
-        int width = input.types().size();
-        List<SortKey> ranking = new ArrayList<>();
-        known.forEach(key -> ranking.add(
-                new SortKey(width + partition.size() + ranking.size(), key.descending(), key.nullsFirst())));
-        Plan ranked = new Plan.Window(
-                new Plan.Project(
-                        hoisted.candidates(),
-                        Stream.concat(columnsOf(input).stream(), keys.stream()).toList()),
-                IntStream.range(width, width + partition.size()).boxed().toList(),
-                ranking,
-                known.equals(order) ? ROW_NUMBER : List.of(new WindowCall.Rank(WindowCall.Ranking.RANK)));
-        Expr place = resolver.operator(
-                "-",
-                columnOf(ranked, width + keys.size()),
-                new Expr.Coalesce(List.of(offset, Exprs.int8(0)), SqlType.INT8));
-        return new Plan.Project(
-                new Plan.Filter(ranked, when(resolver.operator(">", place, limit), Exprs.FALSE, acting)), outputs);
-    }
-
-    /** The keys before the first that waits for a call. Rows that tie on them are all tried. */
-    private static List<SortKey> knownPartOf(List<SortKey> order, Hoisted rows) {
-        return order.stream()
-                .takeWhile(key -> !rows.waits(rows.outputs().get(key.column())))
-                .toList();
+    /** The parts of a tree's expressions that pass a test. */
+    static Set<Expr> partsOf(Plan plan, Predicate<Expr> test) {
+        Set<Expr> parts = new LinkedHashSet<>();
+        var _ = plan.mapExpressions(expr -> {
+            Exprs.forEach(expr, part -> {
+                if (test.test(part)) {
+                    parts.add(part);
+                }
+            });
+            return expr;
+        });
+        return parts;
     }
 
     static boolean isOneRow(Plan plan) {
@@ -241,6 +145,24 @@ final class ActingCalls {
 
     static Expr when(Expr condition, Expr result, Expr otherwise) {
         return new Expr.Case(List.of(new Expr.When(condition, result)), otherwise, result.type());
+    }
+
+    static Expr once(Expr decided, Expr value) {
+        return when(decided, value, Exprs.nullOf(value.type()));
+    }
+
+    /** Whether none of the values is an error. This asks for no call. */
+    static Expr isKnown(List<Expr> values) {
+        return Exprs.and(Lists.map(values, value -> new Expr.IsNull(Exprs.errorOf(value))));
+    }
+
+    /** True, or the first error among the values. */
+    static Expr awaiting(List<Expr> values) {
+        return Exprs.and(Lists.map(values, value -> when(isKnown(List.of(value)), Exprs.TRUE, new Expr.IsNull(value))));
+    }
+
+    static Plan extended(Plan plan, List<Expr> values) {
+        return new Plan.Project(plan, Lists.concat(columnsOf(plan), values));
     }
 
     static Expr columnOf(Plan plan, int place) {

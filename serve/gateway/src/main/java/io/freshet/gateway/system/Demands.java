@@ -6,6 +6,7 @@ import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
 import io.freshet.expr.function.HostedCalls;
 import io.freshet.expr.resolve.Resolver;
 import io.freshet.gateway.async.Futures;
@@ -26,6 +27,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class Demands {
     /** Which of a call's arguments tells it from the statement's others. The handle and the name come before. */
     private static final int PLACE = 2;
+
+    private static final String PLACEHOLDER = "the rows changed while the statement called ";
+
+    /** The function that gives the placeholder with a given message. */
+    private static final String AGAIN = "$again";
 
     private final Map<Demand, Datum> results = new ConcurrentHashMap<>();
     private final Map<String, Demand> byMessage = new ConcurrentHashMap<>();
@@ -56,16 +62,32 @@ public final class Demands {
         return new Expr.Call(call.name(), arguments, call.type());
     }
 
+    /** A text that stands for the call which a value waits for, or NULL if there is none. This asks for no call. */
+    public static Expr awaitedBy(Expr value) {
+        Expr message = Exprs.errorOf(value);
+        Expr waits = new Expr.Call("starts_with", List.of(message, Exprs.text(PLACEHOLDER)), SqlType.BOOLEAN);
+        return new Expr.Case(List.of(new Expr.When(waits, message)), Exprs.nullOf(SqlType.TEXT), SqlType.TEXT);
+    }
+
+    /** A condition that asks for the call which such a text stands for, in the statement of any given call. */
+    public static Expr askingAgain(Expr anyCall, Expr awaited) {
+        return HostedCalls.actingCall(anyCall.children().getFirst(), AGAIN, List.of(awaited), SqlType.BOOLEAN);
+    }
+
     Datum handle() {
-        return HostedCalls.handleOf(
-                (function, arguments) -> results.computeIfAbsent(new Demand(function, arguments), this::placeholder));
+        return HostedCalls.handleOf((function, arguments) -> function.equals(AGAIN)
+                ? failure(arguments.getFirst().text())
+                : results.computeIfAbsent(new Demand(function, arguments), this::placeholder));
     }
 
     /** A client sees it only if the data changes between the last trial and the query. */
     private Datum placeholder(Demand demand) {
-        String message = "the rows changed while the statement called " + demand.function + "(), at call "
-                + asked.incrementAndGet();
+        String message = PLACEHOLDER + demand.function + "(), at call " + asked.incrementAndGet();
         byMessage.put(message, demand);
+        return failure(message);
+    }
+
+    private static Datum failure(String message) {
         return new Datum.Failure(new SqlError(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, message));
     }
 

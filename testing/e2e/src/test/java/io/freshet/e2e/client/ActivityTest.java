@@ -210,6 +210,9 @@ class ActivityTest {
             SELECT k FROM $ WHERE pg_try_advisory_lock(#, 9) UNION ALL SELECT k FROM $ WHERE pg_try_advisory_lock(#, k) LIMIT 2; 1 2
             WITH c AS (SELECT k FROM $ WHERE pg_try_advisory_lock(#, k) LIMIT sign(pg_backend_pid())::int OFFSET 1) TABLE c; 1 2
             SELECT k FROM $ WHERE pg_try_advisory_lock(#, k) OFFSET (SELECT min(n) FROM @); 1 2 2 3
+            SELECT k FROM $ WHERE pg_try_advisory_lock(#, k) LIMIT (SELECT min(n) FROM @); 1 2
+            SELECT k FROM $ WHERE pg_try_advisory_lock(#, k) ORDER BY k FETCH FIRST 2 ROWS WITH TIES; 1 2 2
+            SELECT k FROM $ WHERE pg_try_advisory_lock(#, k) GROUP BY k ORDER BY k LIMIT 2; 1 2 2
             SELECT k FROM @, LATERAL (SELECT k FROM $ WHERE k = n AND pg_try_advisory_lock(#, k) LIMIT sign(pg_backend_pid())::int) l; 2 3 3
             SELECT 0 UNION ALL SELECT k FROM $ WHERE pg_try_advisory_lock(#, k) LIMIT 1; ''
             SELECT pg_try_advisory_lock(#, 1) UNION ALL SELECT pg_try_advisory_lock(#, 2) LIMIT 1; 1
@@ -271,16 +274,6 @@ class ActivityTest {
 
             assertThat(picked.get()).isEqualTo("2");
             assertThat(rival.value(locks)).doesNotContain("3");
-        }
-    }
-
-    @Test
-    void aLimitThatReadsRowsIsRefusedOverALock() throws SQLException {
-        try (Client client = Client.of(1)) {
-            assertThat(
-                            client.error(
-                                    "SELECT k FROM generate_series(1, 3) k WHERE pg_try_advisory_lock(4004, k) LIMIT (SELECT min(n) FROM generate_series(1, 2) n)"))
-                    .isEqualTo("0A000");
         }
     }
 
