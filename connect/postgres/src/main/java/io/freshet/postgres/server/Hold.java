@@ -119,6 +119,11 @@ public record Hold(PostgresSourceDef source, long owner) {
     private static final String LOGGING = """
             SELECT format('ALTER SEQUENCE %%s SET LOGGED', oid::regclass) FROM pg_class WHERE oid = %s AND relpersistence = 'u'""";
 
+    /** Its owner can stop every writer, or drop every trigger. */
+    private static final String SEQUENCE_HANDOVER = """
+            SELECT format('ALTER SEQUENCE %%s OWNER TO %%s', armed.oid::regclass, gate.relowner::regrole) FROM pg_class armed, pg_class gate
+            WHERE armed.oid = %s AND gate.oid = to_regclass('%s.gate') AND armed.relowner <> gate.relowner""";
+
     private static final String TRIGGERS = """
             SELECT tgrelid, tgrelid::regclass, proname, tgname FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
             WHERE starts_with(tgname, '%s') AND tgparentid = 0""";
@@ -229,6 +234,10 @@ public record Hold(PostgresSourceDef source, long owner) {
         if (!primary.all(IS_SPLIT.formatted(schema(), tables), _ -> true).isEmpty()) {
             takeOver(primary);
         }
+        List<String> notices = alterSequence(
+                primary,
+                SEQUENCE_HANDOVER.formatted(sequence(), schema()),
+                "still has another owner (%s), who can make writes wait: run INSTALL HOLD again as a superuser");
         boolean isNew = !primary.one("SELECT " + isInstalled(), row -> row.getBoolean(1));
         primary.execute("BEGIN; " + GATE.formatted(schema(), removal()));
         if (primary.one("SELECT " + sequence() + " IS NULL", row -> row.getBoolean(1))) {
@@ -253,7 +262,12 @@ public record Hold(PostgresSourceDef source, long owner) {
         }
         primary.execute("BEGIN; " + TAKE.formatted(schema()));
         grantAndCommit(primary, tables);
-        return makeLogged(primary);
+        notices.addAll(
+                alterSequence(
+                        primary,
+                        LOGGING.formatted(sequence()),
+                        "is still unlogged (%s), which can make writes fail after a promotion: run INSTALL HOLD again as its owner"));
+        return notices;
     }
 
     /** Makes the hold this role's, in one transaction that locks no table. Every function gets its body anew, so no other role's code gains rights. */
@@ -277,18 +291,19 @@ public record Hold(PostgresSourceDef source, long owner) {
         persist(primary, String.join("; ", statements));
     }
 
-    /** Each writer locks the sequence until it commits, so one long transaction on any table prevents this. */
-    private List<String> makeLogged(Session primary) throws SQLException, InterruptedException {
-        for (String statement : primary.all(LOGGING.formatted(sequence()), row -> row.getString(1))) {
+    /** Each writer locks the sequence until it commits, so one long transaction on any table prevents this. That gives a notice. */
+    private static List<String> alterSequence(Session primary, String query, String ifNot)
+            throws SQLException, InterruptedException {
+        List<String> notices = new ArrayList<>();
+        for (String statement : primary.all(query, row -> row.getString(1))) {
             try {
                 persist(primary, statement);
             } catch (SQLException e) {
-                return List.of(
-                        "the hold is installed, but its sequence is still unlogged (" + Sessions.describe(e)
-                                + "), which can make writes fail after a promotion: run INSTALL HOLD again as its owner, when no long transaction is open");
+                notices.add("the hold is installed, but its sequence " + ifNot.formatted(Sessions.describe(e))
+                        + ", when no long transaction is open");
             }
         }
-        return List.of();
+        return notices;
     }
 
     private void grantAndCommit(Session primary, String tables) throws SQLException {

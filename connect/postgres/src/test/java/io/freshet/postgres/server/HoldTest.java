@@ -169,6 +169,10 @@ class HoldTest {
             assertThat(writeLocksTheGate(session, hold)).isTrue();
             assertThat(session.all("SELECT FROM pg_proc WHERE proowner = 'split_owner'::regrole", _ -> true))
                     .isEmpty();
+            assertThat(session.all(
+                            "SELECT relname FROM pg_class WHERE relowner = 'split_owner'::regrole",
+                            row -> row.getString(1)))
+                    .containsOnly("own", "own_pkey");
 
             String function = session.one(
                     "SELECT tgfoid::regproc FROM pg_trigger WHERE tgrelid = 't'::regclass", row -> row.getString(1));
