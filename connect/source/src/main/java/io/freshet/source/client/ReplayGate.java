@@ -37,9 +37,6 @@ final class ReplayGate {
     private static final int STALLED_TICKS = 8;
     /** Several heartbeats. */
     private static final int SILENT_TICKS = 7;
-    /** How often that may double for one answer. */
-    private static final int MOST_DOUBLINGS = 6;
-
     /** A link can stay silent for good, as when its far end loses power, so it is then made afresh. */
     private static final int DEAD_TICKS = 80;
 
@@ -98,7 +95,10 @@ final class ReplayGate {
     private @Nullable Timer ticker;
     private long ticks;
     private int ticksBehindAnother;
-    private int movesWithoutAnswer;
+
+    /** How often a replica has been left for its silence since the last answer. */
+    private int silences;
+
     private boolean reading = true;
     private boolean closed;
 
@@ -231,8 +231,8 @@ final class ReplayGate {
     }
 
     /** The ticks for which the current replica may be silent. A big answer silences whichever replica makes it, and each move starts it again. */
-    private int patience() {
-        return SILENT_TICKS << Math.clamp(movesWithoutAnswer - 1L, 0, MOST_DOUBLINGS);
+    private long patience() {
+        return (long) SILENT_TICKS << Math.max(0, silences - 1);
     }
 
     private long needed() {
@@ -285,7 +285,7 @@ final class ReplayGate {
         }
         for (Peer peer : peers) {
             if (peer.canServe()) {
-                movesWithoutAnswer++;
+                silences += current.quietTicks >= patience() ? 1 : 0;
                 moveTo(peer);
                 return;
             }
@@ -313,7 +313,7 @@ final class ReplayGate {
 
     private void onChunk(ReadProtocol.Chunk chunk) {
         Asked read = asked.removeFirst();
-        movesWithoutAnswer = 0;
+        silences = 0;
         current.replayed = Math.max(current.replayed, read.rest().upto());
         peers.forEach(peer -> peer.refusal = null);
         if (chunk.rest() != null) {
@@ -330,7 +330,7 @@ final class ReplayGate {
 
     private void onPushed(ReadProtocol.Pushed pushed) {
         long head = pushed.end().head();
-        movesWithoutAnswer = 0;
+        silences = 0;
         current.replayed = Math.max(current.replayed, head);
         if (!asked.isEmpty() && needed() <= head && age() <= LATE_TICKS) {
             askFavourite(needed());
