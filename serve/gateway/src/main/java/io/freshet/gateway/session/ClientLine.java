@@ -7,10 +7,15 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 
 /** A client's TCP connection, as {@link Presence} needs it. */
-record ClientLine(Inbox inbox) implements Presence.Line {
+record ClientLine(Inbox inbox, UnattendedCommit commit) implements Presence.Line {
     @Override
     public boolean mayHideAClose() {
         return inbox.mayHideAClose();
+    }
+
+    @Override
+    public boolean isCommitAhead() {
+        return commit.isAhead();
     }
 
     @Override

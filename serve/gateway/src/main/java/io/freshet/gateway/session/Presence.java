@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * them, a commit also gives it the time for that, or to deliver all that it has and the close behind it.
  *
  * <p>Some proxies don't watch a client that awaits an answer, and notice its close only then. So a slow transaction's commit is probed too.
+ * The way from the proxy to the client may be long, and can't be seen from here. So those probes begin while the statements still run.
  */
 final class Presence implements CommitGuard {
     private static final Duration PROBE_PERIOD = Duration.ofMillis(50);
@@ -39,9 +40,15 @@ final class Presence implements CommitGuard {
     /** Enough for a proxy to try three probes on a client that is near. */
     private static final long SLOW_RELAY_NANOS = Duration.ofMillis(200).toNanos();
 
+    /** Probes that begin then leave a proxy the rest of the 2 s to find that its client has gone. */
+    private static final long QUIET_NANOS = Duration.ofMillis(500).toNanos();
+
     /** The connection to the client. */
     interface Line {
         boolean mayHideAClose();
+
+        /** Whether the client awaits a statement, and a commit may follow with no further word from it. */
+        boolean isCommitAhead();
 
         /** How much input waits. If no more is being read, that counts as endless. */
         long backlogBytes();
@@ -60,7 +67,8 @@ final class Presence implements CommitGuard {
     private final Line line;
     private boolean committing;
     private boolean watching;
-    private boolean awaitsSlowness;
+    private boolean confirming;
+    private boolean awaitsQuiet;
     private long probedAt;
 
     /** Whether the probes had a gap, and none has been answered since. */
@@ -105,33 +113,44 @@ final class Presence implements CommitGuard {
         return Futures.andFinally(Futures.attempt(commit), () -> setCommitting(false));
     }
 
-    /** Call it when input has arrived. A commit that is under way is cancelled if the client turns out to have gone. */
+    /** Call it when input has arrived, or a statement has to wait. What is under way is cancelled if the client turns out to have gone. */
     void watch() {
-        if (!committing || watching) {
+        if (watching || confirming || !(committing || line.isCommitAhead())) {
             return;
         }
-        if (!isEvident()) {
-            watching = true;
-            probeIfDue();
-            env.schedule(PROBE_PERIOD, () -> {
-                watching = false;
-                watch();
-            });
-        } else if (!awaitsSlowness) {
-            awaitsSlowness = true;
-            env.schedule(Duration.ofNanos(Math.max(0, untilSlowNanos())), () -> {
-                awaitsSlowness = false;
+        long untilQuiet = QUIET_NANOS - (env.nanoTime() - line.seenNanos());
+        if (committing && !isEvident()) {
+            keepProbing(this::probeIfDue);
+        } else if (untilQuiet <= 0) {
+            // Nobody awaits their answers, so these spare no commit its own probes.
+            keepProbing(line::probe);
+        } else if (!awaitsQuiet) {
+            awaitsQuiet = true;
+            env.schedule(Duration.ofNanos(untilQuiet), () -> {
+                awaitsQuiet = false;
                 watch();
             });
         }
     }
 
+    private void keepProbing(Runnable probe) {
+        watching = true;
+        probe.run();
+        env.schedule(PROBE_PERIOD, () -> {
+            watching = false;
+            watch();
+        });
+    }
+
     private CompletableFuture<Done> confirm(Job job) {
+        confirming = true;
         probeIfDue();
         polledAt = env.nanoTime();
-        return Futures.repeat(() -> inDoubt || polledAt - coveredFrom < 0 || awaitsRelay()
-                ? Futures.againAfter(job.sleep(ANSWER_POLL).thenRun(this::poll))
-                : Futures.stop());
+        return Futures.andFinally(
+                Futures.repeat(() -> inDoubt || polledAt - coveredFrom < 0 || awaitsRelay()
+                        ? Futures.againAfter(job.sleep(ANSWER_POLL).thenRun(this::poll))
+                        : Futures.stop()),
+                () -> confirming = false);
     }
 
     private boolean awaitsRelay() {

@@ -329,6 +329,7 @@ final class Reads {
             case Bound.Subscribe subscribe ->
                 subscribe(job, planned, subscribe, bindings)
                         .thenApply(feed -> new Result.Transfer(() -> {
+                            session.unattended.noteStream();
                             encoder.begin(session.output.buffer());
                             return namingRows(
                                             job,

@@ -100,7 +100,7 @@ final class Rerun {
     }
 
     /** This goes by a text's first word, since a wrong guess only delays an answer. */
-    private boolean mayWrite(Frontend.Request request) {
+    boolean mayWrite(Frontend.Request request) {
         return switch (request) {
             case Frontend.Parse parse -> !NO_WRITE.matcher(parse.sql()).lookingAt();
             case Frontend.Bind bind -> session.prepared.mayWrite(bind.statement());
@@ -144,11 +144,15 @@ final class Rerun {
 
     /** Whether a COMMIT is among the pipeline's messages that have arrived. */
     boolean isCommitAhead() {
-        return session.inbox.upToSync().anyMatch(request -> switch (request) {
+        return session.inbox.upToSync().anyMatch(this::commits);
+    }
+
+    boolean commits(Frontend.Request request) {
+        return switch (request) {
             case Frontend.Parse parse -> Sql.startsWithCommit(parse.sql());
             case Frontend.Bind bind -> session.prepared.commits(bind.statement());
             default -> false;
-        });
+        };
     }
 
     /** Whether the pipeline's end has yet to be read, and its client has asked for no answer. A long one's COMMIT is out of sight. */

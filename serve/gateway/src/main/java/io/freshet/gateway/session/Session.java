@@ -40,6 +40,7 @@ final class Session {
     final Portals portals = new Portals();
     final PreparedStatements prepared;
     final Rerun rerun = new Rerun(this);
+    final UnattendedCommit unattended = new UnattendedCommit(this);
     final Habit habit;
     final Caller caller;
 
@@ -72,7 +73,7 @@ final class Session {
         this.inbox = inbox;
         this.output = output;
         this.settings = settings;
-        this.presence = new Presence(cluster.env(), new ClientLine(inbox));
+        this.presence = new Presence(cluster.env(), new ClientLine(inbox, unattended));
         this.transactions = new Transactions(cluster, user, settings, output, presence, this::endTransaction);
         this.caller = new Caller(
                 cluster, user, settings, transactions::current, () -> requestMicros, new OwnObjects(this, activity));
@@ -111,6 +112,7 @@ final class Session {
             return result;
         }
         Timer timer = limit(job, timeout);
+        presence.watch();
         return Futures.andFinally(result, () -> {
             timer.cancel();
             finish(job);
@@ -201,6 +203,7 @@ final class Session {
     void readyForQuery() {
         rerun.forget();
         transactions.expectRerun(0);
+        unattended.noteAnswer();
         settings.report((name, value) -> Backend.parameterStatus(output.buffer(), name, value));
         Backend.readyForQuery(output.buffer(), transactions.status());
         caller.activity()

@@ -112,6 +112,9 @@ final class SimpleProtocol {
             Backend.signal(session.output.buffer(), Backend.Signal.EMPTY_QUERY);
         }
         session.inScript = invocations.size() > 1;
+        if (session.inScript) {
+            invocations.forEach(invocation -> session.unattended.note(invocation.statement()));
+        }
         int lastWrite = IntStream.range(1, invocations.size())
                 .filter(index ->
                         PreparedStatement.mayWrite(invocations.get(index).statement()))

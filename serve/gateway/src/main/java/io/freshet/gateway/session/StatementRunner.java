@@ -61,6 +61,7 @@ final class StatementRunner {
             return preparer.resolve(job, invocation, execute, (text, types) -> selectRow(job, text, types))
                     .thenCompose(inner -> start(job, inner));
         }
+        session.unattended.note(statement);
         if (statement.syntax() instanceof Command command) {
             return commands.run(job, command);
         }

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client with a long pipeline, at any distance. */
@@ -22,6 +23,7 @@ class PresenceTest {
     private final Job job = new Job(env);
     private boolean closed;
     private boolean hasBacklog = true;
+    private boolean isRunning;
     private final long startNanos = env.nanoTime();
     private int commits;
 
@@ -82,6 +84,33 @@ class PresenceTest {
         assertThat(commit).isCompletedExceptionally();
     }
 
+    @ParameterizedTest
+    @CsvSource({"300, 1800", "1000, 1800", "1300, 1800", "1300, 2100", "1000, 6000", "4000, 6000"})
+    void aSlowTransactionOfAClientThatHasGoneFarBehindAProxyCommitsNothing(int roundTripMillis, int runMillis) {
+        hasBacklog = false;
+        commitAfter(runMillis, new Proxy(Duration.ofMillis(roundTripMillis)));
+
+        assertThat(commits).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 300, 2500})
+    void thatOfOneWhoIsThereCommits(int roundTripMillis) {
+        hasBacklog = false;
+        commitAfter(6000, new Distant(Duration.ofMillis(roundTripMillis)));
+
+        assertThat(commits).isOne();
+    }
+
+    private void commitAfter(int runMillis, Presence.Line line) {
+        Presence presence = new Presence(env, line);
+        isRunning = true;
+        presence.watch();
+        sim.runFor(Duration.ofMillis(runMillis));
+        commit(presence);
+        sim.runFor(Duration.ofSeconds(20));
+    }
+
     private void commit(Presence presence) {
         var _ = presence.pass(job, () -> {
             commits++;
@@ -124,6 +153,11 @@ class PresenceTest {
         @Override
         public boolean mayHideAClose() {
             return hasBacklog;
+        }
+
+        @Override
+        public boolean isCommitAhead() {
+            return isRunning;
         }
 
         @Override
