@@ -1,9 +1,11 @@
 package io.freshet.runtime;
 
+import io.freshet.core.Heap;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.CurrentConfig;
 import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.Role;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.net.Network;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -158,7 +160,11 @@ public interface Env extends Executor {
 
     /** How much of the heap this loop's tables and views may take, before they spill to its disk. */
     default long mapMemoryBytes() {
-        return config().get(ClusterSetting.STORAGE_MEMORY_BYTES);
+        ClusterSetting<Long> setting = ClusterSetting.STORAGE_MEMORY_BYTES;
+        // A primary also holds the rows that statements compute and return, which can't spill.
+        return self().role() == Role.SOURCE && !config().settings().containsKey(setting.name())
+                ? Heap.forCachesBesideRequests() / 3
+                : config().get(setting);
     }
 
     /** The node's metrics, shared by its loops. */

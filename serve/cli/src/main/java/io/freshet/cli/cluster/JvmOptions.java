@@ -12,9 +12,6 @@ import java.util.List;
 
 /** The JVM options of nodes that share one machine. {@code journal/launcher.md} has the measurements behind them. */
 final class JvmOptions {
-    /** A row of the largest size is copied about 25 times on its way through a node. This is idle otherwise. */
-    private static final long REQUEST_ROOM_MB = 512;
-
     private static final long SMALL_HEAP_MB = 256;
 
     /** With more nodes than this, the controller has enough to do to repay the optimising compiler and a concurrent collector. */
@@ -35,7 +32,7 @@ final class JvmOptions {
                 ? whole
                 : whole.asRoomyAsFor(MemoryPlan.atWork(node, config).size());
         List<String> options = new ArrayList<>(List.of(
-                "-Xmx" + (heapMb + REQUEST_ROOM_MB) + "m",
+                "-Xmx" + (heapMb + Heap.REQUEST_ROOM_MB) + "m",
                 "-Xss8m", // Planning recurses, and frames are biggest before the compilers have finished.
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+UseCompactObjectHeaders",
