@@ -10,6 +10,18 @@ Script: `hang/costly-key-holds-the-primarys-loop`. Found by the developer, by re
 
 **Test.** `StatementsTest.commitsOvertakeAReadWhoseKeyIsCostly`, for a key and for an index.
 
-**Cost.** One more metered call for each statement that has a key. Other long transactions of the source wait for such a value, since its statement has yet to read anything.
+**Cost.** One more metered call for each statement that has a key.
 
-**Left.** A model testing this showed that wait (`promise/read-by-a-costly-key-holds-up-writers-of-other-tables`). The lane sets a read aside only once it has its candidates. No fix was tried.
+## It still held up long transactions
+
+Script: `promise/read-by-a-costly-key-holds-up-writers-of-other-tables`. Found by a model testing that fix.
+
+**Cause.** The lane set a read aside only once it had its candidates, so one that computed its key kept the lane.
+
+**Fix.** Such a read leaves the lane too. Once it has its keys, its request starts again with them, through the usual checks. If its workspace was a kept one, the gateway is first asked for the earlier steps.
+
+**Rejected.** Going on where it stood: it would read rows that are newer than its earlier answers. Reading an image from before the wait: indexes have none.
+
+**Test.** `StatementsTest.soDoWritesThatScan`.
+
+**Cost.** If others want the lane meanwhile, the transaction's earlier steps run once more. A write keeps the lane, whichever of its expressions is costly.

@@ -13,6 +13,8 @@ public final class Detour {
     private Effort effort = new Effort();
     private @Nullable Supplier<?> wanted;
     private @Nullable Supplier<?> outcome;
+    private @Nullable Supplier<?> knownKeys;
+    private boolean seeksKeys;
     private volatile boolean abandoned;
 
     /** Unwinds the job's turn. */
@@ -69,6 +71,27 @@ public final class Detour {
             wanted = work;
             return new Needed();
         });
+    }
+
+    /** The same, for the values that a statement looks its rows up by. They depend on no row. */
+    <T> T evaluateKeys(Supplier<T> work) {
+        if (knownKeys != null) {
+            outcome = knownKeys;
+        }
+        try {
+            return evaluate(work);
+        } finally {
+            seeksKeys = isNeeded();
+        }
+    }
+
+    boolean seeksKeys() {
+        return seeksKeys;
+    }
+
+    /** From now on, takes the keys from a detour that has computed them. */
+    void takeKeysOf(Detour other) {
+        knownKeys = Check.notNull(other.outcome, "the outcome of a detour");
     }
 
     private void checkWanted() {

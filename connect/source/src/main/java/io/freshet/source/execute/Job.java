@@ -45,6 +45,9 @@ public final class Job {
     /** How many stretches are left to undo after the step that has just run. */
     private int closing;
 
+    /** The detour on which an earlier job computed the keys of the last step. */
+    private @Nullable Detour lastKeys;
+
     private @Nullable Running running;
     private @Nullable SqlError error;
 
@@ -86,6 +89,19 @@ public final class Job {
         return next == calls.size() - 1
                 && running != null
                 && running.execution().onlyReadsAnImage();
+    }
+
+    /** Whether its last step is a read that needs a detour for the values which it looks its rows up by. */
+    public boolean seeksKeysOfLastRead() {
+        return next == calls.size() - 1
+                && running != null
+                && running.execution() instanceof MatchingRows.Select
+                && detour.seeksKeys();
+    }
+
+    /** Takes those values from a job of the same steps that has been given up after that detour. */
+    public void takeKeysOf(Job earlier) {
+        lastKeys = earlier.detour;
     }
 
     /** Does what the turn allows, and says whether the job has ended. */
@@ -181,6 +197,9 @@ public final class Job {
     /** A step that has been answered before keeps no rows. */
     private Running start(Call call) {
         WriterProtocol.Step step = call.step();
+        if (lastKeys != null && next == calls.size() - 1) {
+            detour.takeKeysOf(lastKeys);
+        }
         TableWork work = workspace.open(call.statement());
         Bindings bindings = new Bindings(Datum.fromRow(step.parameters()), step.nowMicros());
         Output output = call.statement()

@@ -54,7 +54,7 @@ final class RowFinder {
         Bindings bindings = inputs.bindings();
         if (keys != null) {
             return new Candidates.ByKey(
-                    keys.keys(inputs.detour().evaluate(() -> keys.values(bindings))),
+                    keys.keys(inputs.detour().evaluateKeys(() -> keys.values(bindings))),
                     work::read,
                     padding.backfill().length);
         }
@@ -111,7 +111,7 @@ final class RowFinder {
                 .filter(lookup -> readyIndex(work.table(), lookup) != null)
                 .toList();
         List<Sought> sought = inputs.detour()
-                .evaluate(() -> indexed.stream()
+                .evaluateKeys(() -> indexed.stream()
                         .map(lookup -> new Sought(lookup, lookup.values().values(inputs.bindings())))
                         .toList());
         for (Sought each : sought) {

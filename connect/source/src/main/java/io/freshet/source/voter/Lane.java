@@ -77,7 +77,16 @@ final class Lane implements Committer.Guard {
          * can't say whether it commits writes: a table that was emptied may have had no rows, and a rollback may bring writes back.
          */
         boolean mayBeSpoiled() {
-            return job.onlyReadsAnImage() && !submission.commitsWrites() && !submission.insists();
+            return job.onlyReadsAnImage() && mayYield();
+        }
+
+        /** Whether it may leave the lane while it computes what to read, and then start again. */
+        boolean mayStartAgain() {
+            return job.seeksKeysOfLastRead() && mayYield();
+        }
+
+        private boolean mayYield() {
+            return !submission.commitsWrites() && !submission.insists();
         }
     }
 
@@ -234,7 +243,16 @@ final class Lane implements Committer.Guard {
     }
 
     private void makeWay() {
-        if (current != null && current.away && current.mayBeSpoiled() && !queue.isEmpty()) {
+        if (current == null || !current.away || queue.isEmpty()) {
+            return;
+        }
+        if (current.mayStartAgain() && current.submission.run().firstStep() > 0) {
+            // Only its writer has the earlier steps, and sends them again once it hears that the workspace is lost.
+            current.abandon();
+            kept.spoil(current.submission.transaction(), Job.CONFLICT);
+            queue.add(current.submission);
+            endJob();
+        } else if (current.mayBeSpoiled() || current.mayStartAgain()) {
             current.spoiledAfter = heldAt(current);
             current.spoiled = true;
             aside.add(current);
@@ -250,6 +268,17 @@ final class Lane implements Committer.Guard {
         } else {
             aside.remove(current);
             context.returned().release(current.job.returnedBytes());
+            if (current.job.seeksKeysOfLastRead()) {
+                startAgain(current);
+            }
+        }
+    }
+
+    private void startAgain(Current earlier) {
+        current = null;
+        start(earlier.submission);
+        if (current != null) {
+            current.job.takeKeysOf(earlier.job);
         }
     }
 
