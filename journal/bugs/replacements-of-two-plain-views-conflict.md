@@ -26,4 +26,15 @@ and a commit waits while another fills such a view. No attempt failed.
 
 **Cost.** Such a statement waits for as long as the other's fill takes, as it would for a lock in PostgreSQL. A gateway that hears of the other's whole switch only after it has sent its own commit still gives `40001`.
 
-**Left** (`promise/rollback-to-a-savepoint-conflicts-with-anothers-plain-view`). A model testing this found that a rollback to a savepoint, and adding other DDL, still don't wait for the switch. No fix was tried.
+## A rollback to a savepoint
+
+Script: `promise/rollback-to-a-savepoint-conflicts-with-anothers-plain-view`. Found by a model testing that fix.
+
+**Cause.** A rollback, and adding other DDL, laid the block's changes over the newest catalog with no wait for the switch.
+
+**Fix.** A rollback builds the remaining DDL aside before it undoes anything, so it can wait and try again. A statement waits once it is bound, and is added to the very catalog that it waited for.
+Only to wait first was rejected: another thread can bring a newer catalog at any time.
+
+**Test.** `ReplacementsSimulationTest.aRollbackToASavepointWaitsForTheOthersSwitchToo`. Only the script has the race of a statement.
+
+**Cost.** Such a rollback can time out. The block is then failed, and may roll back again.

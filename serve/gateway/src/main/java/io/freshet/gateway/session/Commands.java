@@ -70,7 +70,8 @@ final class Commands {
                                         session.portals.undo(),
                                         session.server.directory().locks().undo(session.caller.activity())));
                     case Command.Release(String name) -> tag("RELEASE", () -> transactions.release(name));
-                    case Command.RollbackTo(String name) -> tag("ROLLBACK", () -> transactions.rollBackTo(name));
+                    case Command.RollbackTo(String name) ->
+                        transactions.rollBackTo(job, name).thenCompose(_ -> tag("ROLLBACK"));
                     case Command.Prepare prepare ->
                         preparer.prepare(job, prepare).thenCompose(_ -> tag("PREPARE"));
                     case Command.Execute _ -> throw new IllegalStateException("runs as the statement that it names");

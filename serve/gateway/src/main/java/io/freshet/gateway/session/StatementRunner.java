@@ -196,7 +196,10 @@ final class StatementRunner {
                         .giveFor(define)
                         .thenCompose(_ -> session.transactions.current().awaitTurnOf(job, define.changes()))
                         .thenCompose(_ -> names.checkTables(job, define, planned.catalog()))
-                        .thenApply(writes::define);
+                        .thenCompose(checked -> session.transactions
+                                .current()
+                                .prepareToDefine(job, checked.guarded())
+                                .thenApply(_ -> writes.define(checked)));
             case Bound.ManageSource manage -> new SourceChanges(session).run(job, manage, planned.catalog());
             case Bound.ManageSink manage -> new SinkChanges(session).run(job, manage, planned.catalog());
             case Bound.Rows rows -> reads.rows(job, text, rows, execution).thenApply(result -> result);

@@ -159,7 +159,7 @@ final class Writes {
             }
         }
         transaction.define(define.guarded()).forEach(session::notice);
-        transaction.enforcement().note(define, transaction.catalog());
+        transaction.enforcement().note(define, transaction.lastCatalog());
         define.notices().forEach(session::notice);
         return new Result.Tag(define.tag());
     }

@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Has a commit wait for another transaction's switch that is in its way. That can't be given up, and waits for no transaction. */
+/** Has a statement or a commit wait for another transaction's switch that is in its way. That can't be given up, and waits for no transaction. */
 public final class ClosingSwitches {
     private static final Duration POLL_PERIOD = Duration.ofMillis(20);
 
@@ -20,10 +20,14 @@ public final class ClosingSwitches {
     public static <T> CompletableFuture<T> outlast(Cluster cluster, Job job, Supplier<CompletableFuture<T>> step) {
         long version = cluster.catalog().version();
         return Futures.attempt(step)
-                .exceptionallyCompose(failure -> Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE)
-                                && Futures.toError(failure).equals(Replacements.BEING_REPLACED)
+                .exceptionallyCompose(failure -> isRefusal(failure)
                         ? awaitChange(cluster, job, version).thenCompose(_ -> outlast(cluster, job, step))
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    static boolean isRefusal(Throwable failure) {
+        return Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE)
+                && Futures.toError(failure).equals(Replacements.BEING_REPLACED);
     }
 
     private static CompletableFuture<Done> awaitChange(Cluster cluster, Job job, long version) {

@@ -87,6 +87,10 @@ public final class Definitions {
         return visible;
     }
 
+    Catalog lastCatalog() {
+        return visible;
+    }
+
     private Catalog layOver(Catalog latest) {
         try {
             return latest.apply(tentatively(changes));
@@ -122,8 +126,7 @@ public final class Definitions {
     /** Adds a statement's changes, and returns what its client should be told of them. */
     List<String> add(List<CatalogChange> bound) {
         hasBorrowed |= visible.borrows();
-        Catalog before = catalog();
-        hasBorrowed |= before.borrows();
+        Catalog before = visible;
         List<CatalogChange> statement = withFollowersOf(overlaid, bound);
         List<CatalogChange> more = statement.stream()
                 .filter(change -> !(change instanceof Premise))
@@ -285,6 +288,12 @@ public final class Definitions {
     /** Gives {@link #catalog} once no other transaction's switch is in the way. */
     CompletableFuture<Catalog> awaitTurn(Job job) {
         return ClosingSwitches.outlast(cluster, job, () -> CompletableFuture.completedFuture(catalog()));
+    }
+
+    /** The same, between binding a statement and adding it. */
+    CompletableFuture<Catalog> awaitTurnToAdd(Job job) {
+        hasBorrowed |= visible.borrows();
+        return awaitTurn(job);
     }
 
     /** Waits until no other transaction's switch is in the way of these changes. Any other refusal is left to {@link #add}. */

@@ -202,7 +202,12 @@ public final class Transaction implements ReadScope {
         return snapshot == null ? cluster.catalog() : snapshot.catalog();
     }
 
-    /** The same, for its commit, which waits rather than conflict with a switch that is closing. */
+    /** The same as when its DDL was last laid over the cluster's, so this can't conflict. */
+    public Catalog lastCatalog() {
+        return definitions == null ? catalog() : definitions.lastCatalog();
+    }
+
+    /** Gives {@link #catalog} for its commit, which waits rather than conflict with a switch that is closing. */
     CompletableFuture<Catalog> awaitCatalog(Job job) {
         return definitions == null ? CompletableFuture.completedFuture(catalog()) : definitions.awaitTurn(job);
     }
@@ -275,7 +280,12 @@ public final class Transaction implements ReadScope {
         return (definitions == null ? new Definitions(cluster) : definitions).awaitTurnOf(job, changes);
     }
 
-    /** Adds a statement's changes, and returns notices about them. */
+    /** Brings {@link #lastCatalog} up to date for these changes, once no other transaction's switch is in the way. */
+    public CompletableFuture<?> prepareToDefine(Job job, List<CatalogChange> changes) {
+        return definitions == null || changes.isEmpty() ? Futures.done() : definitions.awaitTurnToAdd(job);
+    }
+
+    /** Adds a statement's changes to {@link #lastCatalog}, and returns notices about them. */
     public List<String> define(List<CatalogChange> changes) {
         if (changes.isEmpty()) {
             return List.of();
@@ -425,20 +435,19 @@ public final class Transaction implements ReadScope {
         return () -> adopt(before);
     }
 
-    /** What takes the transaction's work back to where it stands now. It may be run more than once. */
+    /** What takes the transaction's work back to where it stands now. It may be run more than once, and has no effect if a closing switch refuses it. */
     Runnable undo() {
         Runnable undoSources = sources.undo();
         int statementsDefined = defined.size();
         JointWrites hadWritten = written;
         return () -> {
-            undoSources.run();
-            written = JointWrites.NONE;
             if (defined.size() > statementsDefined) {
-                List<List<CatalogChange>> kept = List.copyOf(defined.subList(0, statementsDefined));
-                defined.clear();
-                definitions = null;
-                kept.forEach(this::define);
+                Definitions kept = new Definitions(cluster);
+                defined.subList(0, statementsDefined).forEach(kept::add);
+                defined.subList(statementsDefined, defined.size()).clear();
+                definitions = defined.isEmpty() ? null : kept;
             }
+            undoSources.run();
             written = hadWritten;
         };
     }

@@ -301,13 +301,22 @@ public final class Transactions {
         savepoints("RELEASE SAVEPOINT").release(savepoint);
     }
 
-    public void rollBackTo(String savepoint) {
+    public CompletableFuture<Done> rollBackTo(Job job, String savepoint) {
         Runnable undo = savepoints("ROLLBACK TO SAVEPOINT").backTo(savepoint);
+        return ClosingSwitches.outlast(cluster, job, () -> {
+            restore(undo);
+            return Futures.done();
+        });
+    }
+
+    private void restore(Runnable undo) {
         try {
             undo.run();
         } catch (RuntimeException e) {
-            // What is half restored must never commit, as it could after a rollback to another savepoint.
-            loseWork();
+            if (!ClosingSwitches.isRefusal(e)) {
+                // What is half restored must never commit, as it could after a rollback to another savepoint.
+                loseWork();
+            }
             throw e;
         }
         failed = false;

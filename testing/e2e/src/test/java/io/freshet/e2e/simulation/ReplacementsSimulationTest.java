@@ -133,6 +133,36 @@ class ReplacementsSimulationTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRollbackToASavepointWaitsForTheOthersSwitchToo(boolean timesOutFirst) {
+        String define = "CREATE OR REPLACE VIEW %s AS SELECT amount * %d AS n FROM a.item";
+        succeed(one, define.formatted("north", 1) + "; " + define.formatted("south", 1));
+        succeed(one, "CREATE MATERIALIZED VIEW report AS SELECT x.n + y.n FROM north x, south y");
+        succeed(two, "BEGIN; " + define.formatted("south", 2) + "; SAVEPOINT s; CREATE SCHEMA m");
+        List<SqlClient.Answer> first = new ArrayList<>();
+        one.query(define.formatted("north", 3), first::add);
+        sim.runUntil(() -> !gateways.named("gateway-2")
+                .cluster()
+                .catalog()
+                .replacements()
+                .committed()
+                .isEmpty());
+        sim.network().isolate("gateway-2");
+        sim.after(ofMillis(500), sim.network()::heal);
+
+        if (timesOutFirst) {
+            assertThat(two.run("SET statement_timeout = 100; ROLLBACK TO s").state())
+                    .isEqualTo("57014");
+            assertThat(two.run("SELECT 1").state()).isEqualTo("25P02");
+        }
+        succeed(two, "ROLLBACK TO s; COMMIT");
+
+        assertThat(await(first).state()).isNull();
+        assertThat(succeed(one, "TABLE report")).isEqualTo("500");
+        assertThat(succeed(two, SCHEMAS)).isEqualTo("0");
+    }
+
     @Test
     void aViewOfAColumnThatNeverCameIsNotMade() {
         succeed(one, ADD_TAXES);
