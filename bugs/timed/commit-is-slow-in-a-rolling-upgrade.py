@@ -2,7 +2,7 @@
 
 Promise: P123 and P41, writes resume within 1 s.
 Steps: eight clients insert while 0.4.0 is upgraded. One that is let go sends its row again to the other gateway.
-Expected: no error but for those ends of sessions, so no row sent twice has landed twice, and no commit of over 1 s. It needs a quiet machine.
+Expected: no error but the 57P01 with which each session ends (P64), so no row sent twice has landed twice, and no commit of over 1 s. It needs a quiet machine.
 """
 
 import itertools
@@ -19,13 +19,21 @@ cluster = Cluster("--sources", "a", "--workers", "2", memory_mb=5000, launcher=r
 cluster.connect().execute(
     "CREATE TABLE a.t (id int PRIMARY KEY); CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM a.t"
 )
-ids, ended, errors = itertools.count(), threading.Event(), []
+ids, ended, errors, notices = itertools.count(), threading.Event(), [], {}
 
 
 def connect(gateways):
     while True:
         with suppress(psycopg.OperationalError):
-            return cluster.connect(next(gateways))
+            db = cluster.connect(next(gateways))
+            db.add_notice_handler(lambda notice, db=db: notices.update({db: notice.sqlstate}))
+            return db
+
+
+def insert(db, row):
+    """Gives the error's SQLSTATE, if any. libpq makes a notice of one that it has read behind the last answer."""
+    error = attempt(db, f"INSERT INTO a.t VALUES ({row})")
+    return error and (notices.get(db, error) if error.startswith("broken") else error[:5])
 
 
 def write(client):
@@ -33,8 +41,8 @@ def write(client):
     db, slowest = connect(gateways), 0
     while not ended.wait(0.01):
         began, row = time.monotonic(), next(ids)
-        while error := attempt(db, f"INSERT INTO a.t VALUES ({row})"):
-            errors.append(error.split()[0])
+        while error := insert(db, row):
+            errors.append(error)
             if not db.closed:
                 break
             db = connect(gateways)
@@ -52,6 +60,6 @@ with ThreadPoolExecutor(8) as pool:
 slowest = max(times)
 elections = sum(log.read_text().count("Elected leader") for log in cluster.dir.glob("logs/a-*.log")) - 1
 verdict(
-    slowest < 1 and set(errors) <= {"57P01", "broken"},
+    slowest < 1 and set(errors) == {"57P01"},
     f"the slowest of {next(ids)} commits took {slowest:.2f} s, with {elections} elections and the errors {dict(Counter(errors))}",
 )

@@ -30,7 +30,7 @@ def check(what, holds, figure):
 
 def contents():
     relations = "SELECT relname FROM pg_class ORDER BY 1"
-    return [attempt(witness, sql) for sql in ("SELECT id FROM a.t", "SELECT count(*) FROM a.big", relations)]
+    return [witness.execute(sql).fetchall() for sql in ("SELECT id FROM a.t", "SELECT count(*) FROM a.big", relations)]
 
 
 def refused(what, state, request, first=ROW):
@@ -146,5 +146,6 @@ check("connections", "too many" in answer and attempt(sessions[0], "SELECT 1") =
 
 nodes = {node["name"]: node for node in cluster.nodes()}
 ended = [nodes[name] for name, pid in pids.items() if nodes[name]["pid"] != pid]
+ended += cluster.logs_with("OutOfMemoryError")
 check("nodes", nodes.keys() == pids.keys() and not ended, ended or "none may have ended")
 verdict(not broken, broken or "every limit refused cleanly")
