@@ -8,7 +8,9 @@ Cause: such a heap has no room beyond its plan, and the shares of the maps, the 
 
 from harness import Cluster, attempt, verdict
 
-cluster = Cluster("--sources=a", "--workers=1", "--set=java_options.gateway=-Xmx1g", "--set=java_options.source=-Xmx400m")
+cluster = Cluster(
+    "--sources=a", "--workers=1", "--set=java_options.gateway=-Xmx1g", "--set=java_options.source=-Xmx400m"
+)
 db = cluster.connect(options="-c statement_timeout=60s")
 for size in (100_000, 70_000, 130_000, 200_000):
     db.execute("CREATE TABLE a.big (id int PRIMARY KEY, body text)")

@@ -10,11 +10,20 @@
 
 **Test.** `BigStatementsTest.aTransactionThatIsTooBigForMemoryOutlastsFailoversAndRivalsIfItsWriterHasADisk`, seen failing without the fix.
 
-**Cost.** A transaction of over 32 MB is written once to the gateway's disk, on its loop, and not synced. That was not timed. The file is given up if it would take more than an eighth of the free space, and a failover is then `40001` as before.
+**Cost.** A transaction of over 32 MB is written once to the gateway's disk, on its loop, and not synced. That was not timed. The file is given up if it would take more than an eighth of the free space.
 Such a transaction still can't be rolled back to a savepoint.
 
-**Left** (`promise/big-pipeline-without-scratch-space-conflicts-at-a-failover`). Without the file, the statements exist nowhere after the failover, so the transaction must fail.
-Calling that `53100` was weighed and not built: a lone `INSERT ... SELECT` is run again on `40001`, and clients' retries mend the rest.
+## Without the file
+
+Script: `promise/big-pipeline-without-scratch-space-conflicts-at-a-failover`.
+
+The statements then exist nowhere after the failover, so the transaction must fail. It was called a conflict, which hid the disk that the operator has to mend.
+
+**Fix.** The client gets `53100`, which names the gateway's disk. That was at first rejected, since a lone `INSERT ... SELECT` is run again on `40001`. So the error stays `40001` inside the gateway, and changes only when it is reported.
+
+**Test.** `ScratchSpaceSimulationTest`.
+
+**Cost.** No more transactions commit than before, and a client that only tries again on `40001` now gives up.
 
 ## A lone query
 

@@ -26,6 +26,19 @@ Script: `lost/write-behind-a-proxy-lands-late-after-a-restart-with-later-clocks`
 
 ## A client that is far from its proxy
 
-Script: `lost/slow-write-of-a-far-client-behind-a-proxy-lands-late`, which is open. Found by the developer, by reading.
+Script: `lost/slow-write-of-a-far-client-behind-a-proxy-lands-late`. Found by the developer, by reading.
 
-The proxy learns of the close one round trip after the first probe, and the gateway can't see that distance. Until then it looks just like a proxy that never closes, so any wait only moves the limit. No code was tried.
+**Cause.** The proxy learns of the close one round trip after the first probe, and the gateway can't see that distance. Probes began at the commit, which gave them 200 ms.
+
+**The wrong guess** was that only a longer wait could help. The promise leaves 2 s after the close, and all of that went unused while the statement ran.
+
+**Fix.** Probes begin once the client has been quiet for 500 ms, if what it has sent may commit changes (`UnattendedCommit`). The gateway then hears of a close at most 650 ms and one round trip later, however long the statement runs.
+They are in addition to the commit's own, since nobody awaits their answers. None is sent during a subscription's `COPY`, whose long messages go out in slices.
+
+**Rejected.** Probing every slow statement, which would take a driver's socket timeout from reads too.
+
+**Tests.** `PresenceTest.aSlowTransactionOfAClientThatHasGoneFarBehindAProxyCommitsNothing` and `ProbesSimulationTest`.
+
+**Cost.** Twenty small messages a second during such a statement. A socket timeout doesn't end it while its gateway runs, as was already so during a commit. `statement_timeout` does.
+
+**Left.** A round trip of over 1.3 s leaves a window of the excess. From 2 s on no fix can close it, since the proxy has then said as little as [one that never closes](write-behind-pgbouncer-lands-late.md#what-no-fix-can-reach).

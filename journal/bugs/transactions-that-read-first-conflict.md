@@ -62,3 +62,18 @@ It was not built: every such block would then need the controller, which P89 for
 
 A model testing this went back behind an error of a class that the history doesn't keep (`wrong/repeatable-block-goes-back-behind-an-error-of-another-class`). Any error but a conflict now forgets the position.
 It was never released. **Test.** `norDoesItGoBackBehindALimitsError`.
+
+## The row behind a limit's error
+
+Script: `wrong/repeatable-block-forgets-the-row-behind-a-limits-error`. Found by a model testing the core. 0.4.0 has it too.
+
+**How it showed.** A `SERIALIZABLE` block got `54000` from a row, rolled back to a savepoint, read a later value of that row, and committed.
+
+**Cause.** The history kept the errors of three classes only. That was the second bug from that list.
+
+**Fix.** The list is turned round. Every error is kept and checked again, unless it tells of the nodes, of DDL, or of how much one request returns.
+The last can't be checked, since a step that is run again returns nothing, and the same reads may pass when they are sent one at a time.
+
+**Tests.** `MixedReadsSimulationTest.aLimitsErrorHoldsForAsLongAsItsRowDoes`. `StatementsTest.aTransactionGoesOnFromBeforeAStatementThatWasTooBig` shows that it brings no conflict by itself.
+
+**Cost.** A block that goes on after such an error runs the failed statement again, however long it took.

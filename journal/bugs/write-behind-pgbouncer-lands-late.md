@@ -96,7 +96,7 @@ Script: `lost/slow-write-behind-a-proxy-lands-late`. Found by the developer, by 
 
 **Tests.** `PresenceTest.norDoesOneWhoseTransactionWasSlow` and `aSlowCommitIsCancelledWithinTwoSecondsOfItsClientsLastInput`.
 
-**Cost.** A write whose query ran for over a second takes about 250 ms more. That is too little for a client that is over 150 ms from its proxy.
+**Cost.** A write whose query ran for over a second takes about 250 ms more. That was too little for [a client that is over 150 ms from its proxy](pipelined-write-lands-after-its-client-has-gone.md#a-client-that-is-far-from-its-proxy).
 
 ## What no fix can reach
 

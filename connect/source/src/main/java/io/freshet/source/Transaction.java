@@ -3,6 +3,7 @@ package io.freshet.source;
 import io.freshet.consensus.client.Requester;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -22,6 +23,11 @@ import org.jspecify.annotations.Nullable;
  * later write in the log, or never lands. After any other error nothing was committed.
  */
 public interface Transaction {
+    /** The one other 40001. It is no conflict, but a caller that still has the statements may run them again. */
+    SqlError NOT_KEPT = new SqlError(
+            SqlState.SERIALIZATION_FAILURE,
+            "the transaction had to be run again, and the gateway's disk could not keep it");
+
     /** Runs the operations in one round trip, and keeps the transaction open. */
     void execute(List<Operation> operations, Consumer<TransactionResult> callback);
 

@@ -13,6 +13,7 @@ import java.util.function.LongFunction;
 import java.util.function.ObjLongConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What single statements do. */
@@ -257,5 +258,64 @@ class StatementsTest {
         assertThat(read).isEmpty();
         busy.sim.runUntil(() -> !read.isEmpty());
         assertThat(count(read.getFirst())).isZero();
+    }
+
+    /** After eight steps a transaction has a workspace at the primary. */
+    @ParameterizedTest
+    @CsvSource({"0, 0, 7, ok", "1, 0, 7, ok", "0, 1, 7, ok", "1, 9, 7, ok", "0, 1, 2, 40001", "0, 9, 2, 40001"})
+    void soDoWritesThatScan(int column, int earlierReads, int changed, String state) {
+        SimulatedSource busy = new SimulatedSource(1, SCHEMA);
+        busy.load("accounts", 1, 6000, id -> new long[] {id, id, id});
+        String query = "SELECT * FROM s.accounts WHERE "
+                + busy.sql.table("accounts").columns().get(column).name();
+        for (int scans = 0; scans < 4; scans++) {
+            busy.select(query + " = 1");
+        }
+        Transaction reader = busy.writer.begin();
+        for (int step = 0; step < earlierReads; step++) {
+            busy.execute(reader, query + " = 2");
+        }
+        busy.sim.runFor(Duration.ofSeconds(2));
+        busy.sim.node(busy.primary()).setOffloadTime(Duration.ofSeconds(5));
+        List<TransactionResult> read = new ArrayList<>();
+        reader.execute(
+                busy.sql.operations(query
+                        + " = (repeat('a', 20000) || (now() < '2000-01-01')::text !~ '(a{1,40}){1,3}none$')::int"),
+                read::add);
+        busy.sim.runFor(Duration.ofMillis(10));
+        List<TransactionResult> scan = busy.startCommit("SELECT * FROM s.accounts WHERE balance < 0");
+        busy.sim.runFor(Duration.ofMillis(20));
+        busy.sim.node(busy.primary()).setOffloadTime(Duration.ofMillis(1));
+
+        assertThat(count(busy.commit("UPDATE s.accounts SET balance = 0 WHERE balance + 0 IN (1, " + changed + ")")))
+                .isEqualTo(2);
+
+        assertThat(scan).isNotEmpty();
+        assertThat(read).isEmpty();
+        busy.sim.runUntil(() -> !read.isEmpty());
+        assertThat(state(read.getFirst())).isEqualTo(state);
+        if (state.equals("ok")) {
+            assertThat(busy.sql.text(
+                            query + " = 1",
+                            SimulatedSource.effect(read.getFirst()).rows()))
+                    .containsExactly("1,1,0");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT * FROM s.accounts", "UPDATE s.accounts SET balance = balance + 1"})
+    void aTransactionGoesOnFromBeforeAStatementThatWasTooBig(String statement) {
+        SimulatedSource small = new SimulatedSource(1, SCHEMA, "source.transaction_bytes", 20_000);
+        for (int first = 0; first < 6000; first += 200) {
+            small.load("accounts", first + 1, first + 200, id -> new long[] {id, id, id});
+        }
+        Transaction transaction = small.writer.begin();
+        small.execute(transaction, "UPDATE s.accounts SET balance = 0 WHERE id = 1");
+        long mark = transaction.mark();
+        assertThat(state(small.execute(transaction, statement))).isEqualTo("54000");
+        transaction.rollBackTo(mark);
+
+        assertThat(state(small.commit(transaction))).isEqualTo("ok");
+        assertThat(small.select("SELECT * FROM s.accounts WHERE id < 3")).containsExactly("1,1,0", "2,2,2");
     }
 }

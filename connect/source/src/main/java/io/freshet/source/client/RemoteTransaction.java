@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,12 +34,6 @@ final class RemoteTransaction implements Transaction {
     private static final long STRUGGLING_PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
     private static final Duration SIGNAL_PERIOD = WriterProtocol.LONGEST_SILENCE.dividedBy(5);
-
-    private static final SqlError HISTORY_DAMAGED = new SqlError(
-            SqlState.SERIALIZATION_FAILURE, "the transaction had to be run again, and the gateway's disk had lost it");
-
-    /** Cardinality violations, bad data and broken constraints: the errors that depend on what the tables hold. */
-    private static final Set<String> DATA_ERROR_CLASSES = Set.of("21", "22", "23");
 
     private record Call(List<Operation> operations, boolean commits, Consumer<TransactionResult> callback) {}
 
@@ -318,7 +311,9 @@ final class RemoteTransaction implements Transaction {
         if (!canRollBack() || history.heapBytes() >= REQUEST_BYTES) {
             longReruns++;
         }
-        if (!history.isWhole() || ++reruns > MAX_RERUNS) {
+        if (!history.isWhole()) {
+            onFailed(List.of(), reason.state() == SqlState.SERIALIZATION_FAILURE ? NOT_KEPT : reason);
+        } else if (++reruns > MAX_RERUNS) {
             onFailed(List.of(), reason);
         } else {
             inFlight = null;
@@ -358,7 +353,7 @@ final class RemoteTransaction implements Transaction {
         List<WriterProtocol.Step> steps = history.readSpilled(keptSteps, REQUEST_BYTES);
         if (steps == null) {
             dropWorkspace();
-            failLater(HISTORY_DAMAGED);
+            failLater(NOT_KEPT);
         } else {
             callsInFlight = 0;
             inFlight = writer.sendAgain(this, keptSteps, steps);
@@ -413,9 +408,7 @@ final class RemoteTransaction implements Transaction {
                 .flatMap(call -> call.operations().stream())
                 .toList();
         remember(sent, effects);
-        if (effects.size() < sent.size()
-                && canRollBack()
-                && DATA_ERROR_CLASSES.contains(error.state().code().substring(0, 2))) {
+        if (effects.size() < sent.size() && canRollBack() && WriterProtocol.isAnAnswer(error)) {
             history.add(sent.get(effects.size()), WriterProtocol.digest(error), new WriterProtocol.Undo(0, true, 0));
         }
     }

@@ -3,6 +3,7 @@ package io.freshet.source.execute;
 import io.freshet.core.Heap;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.source.wire.WriterProtocol;
 
 /** Bounds the rows that requests return. Unlike a transaction's writes they can't spill, and wait on the heap until they are sent. */
 public final class ReturnedRows {
@@ -36,10 +37,7 @@ public final class ReturnedRows {
     /** Fails unless the running request may have this much. */
     void check(long bytes) {
         if (bytes > maxOwnBytes) {
-            throw new SqlException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "the statement returns more than the limit of " + (maxOwnBytes >> 20)
-                            + " MB (source.transaction_bytes)");
+            throw WriterProtocol.returnsTooMuch(maxOwnBytes).toException();
         }
         if (bytes > LIGHT_BYTES && waitingBytes + bytes > MAX_SHARED_BYTES) {
             throw new SqlException(

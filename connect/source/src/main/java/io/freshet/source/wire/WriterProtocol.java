@@ -6,6 +6,7 @@ import io.freshet.consensus.write.Stamp;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.Hashing;
 import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
 import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.core.row.RowBatch;
@@ -17,6 +18,7 @@ import io.freshet.source.TransactionResult;
 import io.freshet.source.Weights;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Between a writer and the primary. A session lasts for one leadership at most. */
@@ -31,6 +33,10 @@ public final class WriterProtocol {
 
     /** Nobody waits for a transaction whose writer has been silent for this long, as a paused one is. */
     public static final Duration LONGEST_SILENCE = Duration.ofMillis(500);
+
+    private static final Set<String> CIRCUMSTANTIAL_CLASSES =
+            Set.of("08", "25", "40", "53", "55", "57", "58", "72", "XX");
+    private static final String RETURNS_TOO_MUCH = "the statement returns more than the limit of ";
 
     private WriterProtocol() {}
 
@@ -217,6 +223,21 @@ public final class WriterProtocol {
 
     @Tag(6)
     public record Decided(long id, Fate fate) implements Reply {}
+
+    /** The refusal of a request whose rows a primary can't hold at once. */
+    public static SqlError returnsTooMuch(long maxBytes) {
+        return new SqlError(
+                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                RETURNS_TOO_MUCH + (maxBytes >> 20) + " MB (source.transaction_bytes)");
+    }
+
+    /** Whether a step's error tells of the rows, so that it comes again for as long as they stay. Others tell of the request, the nodes or DDL. */
+    public static boolean isAnAnswer(SqlError error) {
+        return !CIRCUMSTANTIAL_CLASSES.contains(error.state().code().substring(0, 2))
+                && error.state() != SqlState.UNDEFINED_TABLE
+                && error.state() != SqlState.UNDEFINED_COLUMN
+                && !error.message().startsWith(RETURNS_TOO_MUCH);
+    }
 
     /** A hash of an error's SQLSTATE, which is what a program acts on. */
     public static long digest(SqlError error) {

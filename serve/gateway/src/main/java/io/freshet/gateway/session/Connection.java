@@ -18,6 +18,7 @@ import io.freshet.gateway.wire.Backend;
 import io.freshet.gateway.wire.Frontend;
 import io.freshet.runtime.Timer;
 import io.freshet.runtime.real.NettyEnv;
+import io.freshet.source.Transaction;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -41,6 +42,11 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
             SqlState.ADMIN_SHUTDOWN,
             "terminating connection because this gateway is letting clients go",
             "Nothing that was sent after the last answer has been run. Connect to another gateway.");
+
+    private static final SqlError NO_DISK = new SqlError(
+            SqlState.DISK_FULL,
+            Transaction.NOT_KEPT.message(),
+            "Nothing was committed. Free some space on the gateway's machine, or use smaller transactions.");
 
     private final SqlServer home;
     private final SqlServer.Places places;
@@ -299,7 +305,9 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
         if (Futures.cause(failure) instanceof CopyException copy) {
             Backend.report(session.output.buffer(), severity, copy.error(), copy.place());
         } else {
-            Backend.report(session.output.buffer(), severity, Futures.toError(failure), null);
+            SqlError error = Futures.toError(failure);
+            Backend.report(
+                    session.output.buffer(), severity, error.equals(Transaction.NOT_KEPT) ? NO_DISK : error, null);
         }
     }
 

@@ -174,6 +174,20 @@ class MixedReadsSimulationTest {
         conflict("ROLLBACK TO s; " + ALONE + 2);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"SELECT FROM a.kept WHERE repeat('x', v * 100) <> ''", "UPDATE a.kept SET body = repeat('x', v)"
+            })
+    void aLimitsErrorHoldsForAsLongAsItsRowDoes(String failing) {
+        change("ALTER TABLE a.kept ADD body text");
+        change("UPDATE a.kept SET v = 17000000 WHERE id = 2");
+        succeed("INSERT INTO a.notes VALUES (1); SAVEPOINT s");
+        assertThat(block.run(failing).state()).isEqualTo("54000");
+        succeed("ROLLBACK TO s; INSERT INTO a.notes VALUES (2)");
+        change("UPDATE a.kept SET v = 5 WHERE id = 2");
+        conflict(failing);
+    }
+
     @Test
     void norDoesItGoBackBehindAnErrorThatItWasGiven() {
         succeed(ALONE + "1; SAVEPOINT s");
