@@ -30,3 +30,7 @@ It found three more.
 | --- | --- | --- |
 | `raise-from-an-agents-folder-undoes-the-layout` | The raise logged its own copy's machines, though under 0.4.0 no edit ever reached another copy. | The raise logs none. Until the first `apply`, an agent's copy counts as unedited, and takes what that logs. `LayoutDriftTest.anAgentsCopyLosesAnEmptyMachineAtTheFirstLayoutThatIsLogged`. |
 | `replaced-store-voter-lowers-the-number-of-shards` | A shard with a voter on a machine for workers counted as drained. | A node that has only moved still counts. `LayoutDriftTest.aVoterThatIsReplacedOntoAMachineForWorkersLowersNoNumber`. |
+
+**What the first of those broke.** A third such model found `upgrade-makes-a-spare-machine-forget-itself`. A spare is listed only in its own copy, so that copy is edited, and the first `apply` took the spare out of it.
+No lost voter was then replaced. The copy of a machine with no node now keeps its edits (`LayoutDriftTest.aSpareMachineStaysInItsOwnCopyAtTheFirstLayoutThatIsLogged`).
+So an emptied machine that is taken out by that first `apply` goes on offering itself until its agent stops, as in 0.4.0.

@@ -2,10 +2,13 @@ package io.freshet.consensus;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.consensus.client.GoOnWithout;
 import io.freshet.consensus.storage.RaftLog;
 import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.disk.DiskException;
+import io.freshet.runtime.disk.DiskFile;
 import io.freshet.runtime.health.HealthMeter;
 import io.freshet.runtime.net.CallClient;
 import io.freshet.runtime.net.Outcome;
@@ -13,6 +16,7 @@ import io.freshet.sim.SimClusters;
 import io.freshet.sim.SimDisk;
 import io.freshet.sim.SimNode;
 import io.freshet.sim.Simulation;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -102,10 +106,21 @@ class BadDiskTest {
         Simulation other = new Simulation(1, SimClusters.of(List.of("orders"), 0, 0, 0));
         SimNode voter = other.node("orders-1");
         voter.disk().restore(first.disk().copy());
-        voter.start(env -> new ListNode(env, new ListNode.Observer() {}));
-        other.runFor(ofSeconds(1));
-        assertThat(voter.isRunning()).isFalse();
-        assertThat(voter.disk().usedBytes()).isEqualTo(first.disk().usedBytes());
+        voter.start(env -> {
+            String last = env.disk().list("raft/entries").stream()
+                    .max(String::compareTo)
+                    .orElseThrow();
+            try (DiskFile log = env.disk().open("raft/entries/" + last)) {
+                log.write(log.size(), ByteBuffer.allocate(100));
+            }
+            return env;
+        });
+        voter.kill();
+
+        assertThatThrownBy(() -> voter.start(env -> new ListNode(env, new ListNode.Observer() {})))
+                .isInstanceOf(DiskException.class)
+                .hasMessageContaining("this folder belongs to");
+        assertThat(voter.disk().usedBytes()).isEqualTo(first.disk().usedBytes() + 100);
     }
 
     @Test

@@ -84,6 +84,7 @@ public final class RaftLog {
     /** Opens the files. The ledger is of no use until {@link #loadBallot} and {@link #rewind} have been called. */
     public RaftLog(
             Env env, int segmentBytes, UnaryOperator<byte[]> reread, Consumer<LogEntry> onCommit, HealthMeter health) {
+        requireOwnFolder(env);
         this.clock = env::nanoTime;
         this.health = health;
         this.ballots = new Tracked(SegmentLog.open(env, MemberFiles.BALLOTS, BALLOT_SEGMENT_BYTES));
@@ -94,16 +95,22 @@ public final class RaftLog {
         this.ballot = new Ballot(env.self().group(), 0, null, 0);
     }
 
+    /** It comes first, since opening a log cuts off whatever follows its last whole record. */
+    private static void requireOwnFolder(Env env) {
+        String own = env.self().group();
+        String found = SegmentLog.peek(env.disk(), MemberFiles.BALLOTS)
+                .map(entry -> BALLOTS.decode(entry.payload()).group())
+                .orElse(own);
+        if (!found.equals(own)) {
+            throw new DiskException("this folder belongs to " + found + ", not to " + own, null);
+        }
+    }
+
     /** Reads the term and vote. If they are lost, the rejoin rule makes up for it, as for any old disk. */
     public void loadBallot(Runnable done) {
         ballots.log.read(ballots.log.lastKey() - 1, 1, page -> {
             if (page instanceof Page.Entries found) {
-                Ballot stored = BALLOTS.decode(found.entries().getFirst().payload());
-                if (!stored.group().equals(ballot.group())) {
-                    throw new DiskException(
-                            "this folder belongs to " + stored.group() + ", not to " + ballot.group(), null);
-                }
-                ballot = stored;
+                ballot = BALLOTS.decode(found.entries().getFirst().payload());
             }
             done.run();
         });

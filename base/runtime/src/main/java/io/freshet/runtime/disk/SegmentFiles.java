@@ -4,6 +4,7 @@ import io.freshet.runtime.disk.SegmentLog.Entry;
 import io.freshet.runtime.disk.SegmentLog.Page;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** The blocking half of a {@link SegmentLog}, used by one thread at a time. Each file is named by its base key. */
@@ -28,16 +29,25 @@ final class SegmentFiles {
         this.folder = folder;
         this.segmentBytes = segmentBytes;
         this.compressedFromBytes = compressedFromBytes;
-        for (String name : disk.list(folder)) {
-            if (name.matches("\\d{19}\\" + SUFFIX)) {
-                openSegment(Long.parseLong(name.substring(0, name.length() - SUFFIX.length())));
-            }
-        }
+        baseKeys(disk, folder).forEach(this::openSegment);
         if (segments.isEmpty()) {
             openSegment(0);
         }
         // This also syncs what an earlier process wrote and did not sync, which is about to be taken as durable.
         truncateAfter(last().lastKey());
+    }
+
+    /** The first sound record of any segment. It changes no file. */
+    static Optional<Entry> peek(Disk disk, String folder) {
+        for (long baseKey : baseKeys(disk, folder)) {
+            try (DiskFile file = disk.open(path(folder, baseKey))) {
+                List<Entry> entries = new Segment(baseKey, file).read(baseKey, 1);
+                if (!entries.isEmpty()) {
+                    return Optional.of(entries.getFirst());
+                }
+            }
+        }
+        return Optional.empty();
     }
 
     long baseKey() {
@@ -144,18 +154,25 @@ final class SegmentFiles {
     }
 
     private void openSegment(long baseKey) {
-        segments.put(baseKey, new Segment(baseKey, disk.open(path(baseKey))));
+        segments.put(baseKey, new Segment(baseKey, disk.open(path(folder, baseKey))));
         earlierBytes = -1;
     }
 
     private void delete(Segment segment) {
         segment.close();
-        disk.delete(path(segment.baseKey()));
+        disk.delete(path(folder, segment.baseKey()));
         segments.remove(segment.baseKey());
         earlierBytes = -1;
     }
 
-    private String path(long baseKey) {
+    private static List<Long> baseKeys(Disk disk, String folder) {
+        return disk.list(folder).stream()
+                .filter(name -> name.matches("\\d{19}\\" + SUFFIX))
+                .map(name -> Long.valueOf(name.substring(0, name.length() - SUFFIX.length())))
+                .toList();
+    }
+
+    private static String path(String folder, long baseKey) {
         return "%s/%019d%s".formatted(folder, baseKey, SUFFIX);
     }
 }

@@ -5,6 +5,7 @@ import io.freshet.runtime.Env;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -84,6 +85,11 @@ public final class SegmentLog {
     public static SegmentLog openCompressing(Env env, String folder, int segmentBytes, int compressedFromBytes) {
         return new SegmentLog(
                 env, new SegmentFiles(env.disk(), folder, segmentBytes, compressedFromBytes), GATHERED_BYTES);
+    }
+
+    /** Some record of a log that is not open, unless it has none. This blocks, and changes no file. */
+    public static Optional<Entry> peek(Disk disk, String folder) {
+        return SegmentFiles.peek(disk, folder);
     }
 
     /** The key after which every record is kept. It starts at 0, and may be lower after a restart than before. */

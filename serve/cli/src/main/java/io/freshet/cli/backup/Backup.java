@@ -59,7 +59,7 @@ public final class Backup {
                     mark.finish();
                     return summary;
                 } catch (IOException | RuntimeException e) {
-                    backup.discard(mark);
+                    mark.discard();
                     throw e;
                 }
             }

@@ -13,13 +13,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** Where things are in a backup. */
 record BackupFolder(Path root) {
-    /** The names that a backup writes, with those of files that are still being written. */
-    private static final Pattern OWN = Pattern.compile(
-            "store-\\d+|.+\\.rows\\.gz|manifest\\.gz|cluster-at-backup\\.json|SHA256SUMS|draft\\d+\\.tmp");
+    /** The names that a backup writes. */
+    private static final Pattern OWN =
+            Pattern.compile("store-\\d+|.+\\.rows\\.gz|manifest\\.gz|cluster-at-backup\\.json|SHA256SUMS");
 
     /** The catalog, and the moment at which the tables were read. */
     record Manifest(Catalog.Snapshot catalog, Frontier frontier, long timeMicros) {
@@ -52,24 +51,9 @@ record BackupFolder(Path root) {
         }
     }
 
-    /** Deletes what a backup has written, and the folder unless somebody has put more into it. */
-    void discard(UnfinishedMark mark) throws IOException {
-        for (Path entry : entries()) {
-            if (isOwn(entry)) {
-                FileTrees.delete(entry);
-            }
-        }
-        mark.finish();
-        if (entries().isEmpty()) {
-            Files.delete(root);
-        }
-    }
-
     /** All but the mark. Opening that would give up its lock. */
     private List<Path> entries() throws IOException {
-        try (Stream<Path> entries = Files.list(root)) {
-            return entries.filter(entry -> !entry.equals(markFile())).toList();
-        }
+        return UnfinishedMark.beside(markFile());
     }
 
     private static boolean isOwn(Path entry) {
@@ -82,7 +66,10 @@ record BackupFolder(Path root) {
         Durably.createFolder(root.toAbsolutePath().resolveSibling(""));
         Durably.createFolder(root, Durably.PRIVATE_FOLDER);
         UnfinishedMark mark = UnfinishedMark.claim(
-                markFile(), root + " exists already, and another backup is writing to it", this::taken);
+                markFile(),
+                OWN::asMatchPredicate,
+                root + " exists already, and another backup is writing to it",
+                this::taken);
         try {
             checkFree();
             mark.clear();

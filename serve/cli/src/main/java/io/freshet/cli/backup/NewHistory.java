@@ -26,7 +26,6 @@ import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.real.Durably;
-import io.freshet.runtime.real.FileTrees;
 import io.freshet.sinks.RealTargets;
 import io.freshet.source.Operation;
 import io.freshet.source.SourceWriter;
@@ -111,7 +110,7 @@ public final class NewHistory {
     }
 
     /**
-     * If this fails, no folder is left. If it is interrupted, the folder stays marked as unfinished: no client has got in,
+     * If this fails, nothing that it made is left. If it is interrupted, the folder stays marked as unfinished: no client has got in,
      * nothing starts it, and the same command begins it afresh.
      */
     private void build(Path dir, ClusterConfig config, Filling filling) throws IOException {
@@ -119,12 +118,13 @@ public final class NewHistory {
         backup.verifyRows();
         try (UnfinishedMark mark = UnfinishedMark.claim(dir)) {
             ClusterFolder folder = ClusterFolder.create(dir);
-            clear(folder, mark);
+            stop(folder);
+            mark.clear();
             try {
                 filling.fill(config);
             } catch (IOException | RuntimeException e) {
-                clear(folder, mark);
-                FileTrees.delete(dir);
+                stop(folder);
+                mark.discard();
                 throw e;
             }
             mark.finish();
@@ -167,12 +167,11 @@ public final class NewHistory {
         }
     }
 
-    /** Stops and deletes all that an attempt has made, but for its mark. */
-    private static void clear(ClusterFolder folder, UnfinishedMark mark) throws IOException {
+    /** Stops the nodes that an attempt has started. */
+    private static void stop(ClusterFolder folder) throws IOException {
         if (Files.exists(folder.configFile())) {
             LocalCluster.open(folder.root()).down();
         }
-        mark.clear();
     }
 
     /**

@@ -25,6 +25,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /**
  * Where things are in a cluster's folder.
@@ -32,6 +34,9 @@ import java.util.function.BiFunction;
  * @param root a real path, so that every command spells it the same way
  */
 public record ClusterFolder(Path root) {
+    private static final Pattern FIXED_NAMES =
+            Pattern.compile("cluster\\.json|url|logs|run|loaded-restore|history-\\d+");
+
     /** The folder of a cluster that exists. */
     public static ClusterFolder open(Path path) throws IOException {
         require(
@@ -75,6 +80,15 @@ public record ClusterFolder(Path root) {
     /** A new history on several machines has it from when everything is loaded until its gateways have joined. */
     public Path loadedMark() {
         return root.resolve("loaded-restore");
+    }
+
+    /** The names that a new cluster and its nodes make here. */
+    public Predicate<String> ownNames() throws IOException {
+        List<NodeSpec> nodes =
+                Files.exists(configFile()) ? ClusterConfig.load(configFile()).nodes() : List.of();
+        return FIXED_NAMES
+                .asMatchPredicate()
+                .or(name -> nodes.stream().anyMatch(node -> node.name().equals(name)));
     }
 
     Path pidFile(String node) {

@@ -76,6 +76,11 @@ public final class Ports {
         return problem(layout.nodes()).isEmpty();
     }
 
+    /** Whether its address is this machine's, and nothing listens on its ports. */
+    public static boolean areFree(NodeSpec node) {
+        return problem(List.of(node)).isEmpty();
+    }
+
     static void requireFree(List<NodeSpec> nodes) {
         problem(nodes).ifPresent(problem -> {
             throw new CommandException(problem);

@@ -180,7 +180,8 @@ public final class Agent implements AutoCloseable {
         config.nodes().stream()
                 .filter(node -> node.machine().equals(machine))
                 .forEach(node -> wards.computeIfAbsent(node.name(), _ -> new Ward(node)));
-        config = folder.saveMembership(latest.membership(), LayoutDrift::followAsAgent);
+        config = folder.saveMembership(
+                latest.membership(), (file, later) -> LayoutDrift.followAsAgent(machine, file, later));
         Map<String, NodeSpec> own = new LinkedHashMap<>();
         config.nodes().stream()
                 .filter(node -> node.machine().equals(machine))

@@ -3,7 +3,10 @@ package io.freshet.cli.machines;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.cluster.Poll;
+import io.freshet.cli.cluster.Ports;
 import io.freshet.cli.status.Admin;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.roll.Heard;
 import java.nio.file.Files;
@@ -22,14 +25,15 @@ public final class GatewayReach {
     private GatewayReach() {}
 
     /**
-     * Fails unless each gateway among these nodes is in touch with the controller, or runs from this folder. One of those that is out of
+     * Fails unless each gateway among these nodes is in touch with the controller, or was started from this folder. One of those that is out of
      * touch is stopped now, since the controller will take it out whether or not this command lasts.
      */
     public static void require(List<String> leaving, LocalCluster cluster, Admin admin) {
-        Predicate<String> isHere = gateway -> Files.exists(cluster.folder().nodeFolder(gateway));
+        ClusterConfig config = admin.config();
+        Predicate<String> isHere = gateway -> isStoppableOrEnded(config.node(gateway), cluster);
         List<String> unheard = new ArrayList<>(leaving);
-        unheard.retainAll(admin.config().names(Role.GATEWAY));
-        unheard.removeIf(gateway -> !admin.config().isActive(gateway));
+        unheard.retainAll(config.names(Role.GATEWAY));
+        unheard.removeIf(gateway -> !config.isActive(gateway));
         List<String> ended = unheard.stream()
                 .filter(isHere.and(gateway -> cluster.processes().find(gateway).isEmpty()))
                 .toList();
@@ -53,5 +57,11 @@ public final class GatewayReach {
                 ended.containsAll(unheard) || !admin.rollInTouch().isEmpty(),
                 "the controller can't tell whether " + String.join(", ", unheard) + " is in touch: mend that first");
         cluster.processes().kill(unheard);
+    }
+
+    /** One that {@code freshet node} runs has no process that the folder knows of, so only its free ports show that it has ended. */
+    private static boolean isStoppableOrEnded(NodeSpec gateway, LocalCluster cluster) {
+        return Files.exists(cluster.folder().nodeFolder(gateway.name()))
+                && (cluster.processes().find(gateway.name()).isPresent() || Ports.areFree(gateway));
     }
 }

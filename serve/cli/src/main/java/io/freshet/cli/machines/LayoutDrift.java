@@ -50,10 +50,13 @@ public final class LayoutDrift {
 
     /**
      * The same for an agent's copy. Until the first layout is logged, nothing tells a machine that another copy takes out from one that
-     * this one has added, so an agent's counts as unedited.
+     * this one has added, so an agent's counts as unedited. That of a machine with no node doesn't, since a spare is listed only in its own.
      */
-    public static ClusterConfig followAsAgent(ClusterConfig file, Membership later) {
-        return follow(file.layout() != null && file.appliedMachines() == null ? file.withLayoutApplied() : file, later);
+    public static ClusterConfig followAsAgent(String machine, ClusterConfig file, Membership later) {
+        boolean isUnedited = file.layout() != null
+                && file.appliedMachines() == null
+                && file.nodes().stream().anyMatch(node -> node.machine().equals(machine));
+        return follow(isUnedited ? file.withLayoutApplied() : file, later);
     }
 
     private static int follow(int written, int before, int after) {

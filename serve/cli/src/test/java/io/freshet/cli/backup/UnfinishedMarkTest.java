@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.cli.cluster.ClusterFolder;
+import io.freshet.cli.cluster.Layout;
+import io.freshet.runtime.config.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,6 +47,21 @@ class UnfinishedMarkTest {
 
         assertThatThrownBy(() -> UnfinishedMark.claim(dir)).hasMessageContaining("exists already");
         assertThat(mark).doesNotExist();
+    }
+
+    @Test
+    void aRestoreDeletesNothingThatItDidNotWrite() throws IOException {
+        try (UnfinishedMark _ = UnfinishedMark.claim(dir)) {
+            new ClusterFolder(dir).found(ClusterConfig.of(new Layout(List.of("a"), 2, 2, 2, 6543).nodes()));
+            for (String name : List.of("a-1", "logs", "backup-2")) {
+                Files.createDirectory(dir.resolve(name));
+            }
+        }
+        try (UnfinishedMark again = UnfinishedMark.claim(dir)) {
+            again.discard();
+        }
+
+        assertThat(dir.toFile().list()).containsExactly("backup-2");
     }
 
     @Test

@@ -70,7 +70,7 @@ class WholeBackupTest {
             Files.createDirectory(other);
             assertThatThrownBy(to::checkFree).hasMessageEndingWith("exists already");
 
-            to.discard(mark);
+            mark.discard();
         }
 
         assertThat(to.root().toFile().list()).containsExactly("tuesday");

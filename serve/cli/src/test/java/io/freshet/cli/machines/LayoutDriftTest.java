@@ -123,9 +123,20 @@ class LayoutDriftTest {
         Membership applied = first.membership()
                 .apply(Membership.Change.applying(first.layout().machines(), List.of()));
 
-        assertThat(LayoutDrift.followAsAgent(first.withLayout(layout("m[1-4]", 2, 3)), applied)
+        assertThat(LayoutDrift.followAsAgent("m1", first.withLayout(layout("m[1-4]", 2, 3)), applied)
                         .layout())
                 .isEqualTo(first.layout());
+    }
+
+    @Test
+    void aSpareMachineStaysInItsOwnCopyAtTheFirstLayoutThatIsLogged() {
+        Membership applied = first.membership()
+                .apply(Membership.Change.applying(first.layout().machines(), List.of()));
+        Blueprint withSpare = layout("m[1-4]", 2, 3);
+
+        assertThat(LayoutDrift.followAsAgent("m4", first.withLayout(withSpare), applied)
+                        .layout())
+                .isEqualTo(withSpare);
     }
 
     @Test

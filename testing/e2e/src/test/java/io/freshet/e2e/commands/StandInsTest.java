@@ -2,6 +2,7 @@ package io.freshet.e2e.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.machines.GatewayReach;
@@ -9,6 +10,8 @@ import io.freshet.cli.status.Admin;
 import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -62,6 +65,23 @@ class StandInsTest {
 
             assertThat(local.processes().find("gateway-1")).isPresent();
             assertThat(local.processes().find("gateway-2")).isEmpty();
+        }
+    }
+
+    /** As when {@code freshet node} runs it, which writes no pid. */
+    @Test
+    void aGatewayThatIsCutOffAndHasNoKnownProcessIsNotTakenForStopped() throws IOException {
+        try (TestCluster cluster = TestCluster.start(List.of("a"))) {
+            cluster.freshet("fault", "isolate", "gateway-2").succeeded();
+            Path pid = cluster.dir().resolve("run/gateway-2.pid");
+            Path hidden = Files.move(pid, cluster.dir().resolve("hidden"));
+            LocalCluster local = LocalCluster.open(cluster.dir());
+            try (Admin admin = new Admin(local.config())) {
+                assertThatThrownBy(() -> GatewayReach.require(List.of("gateway-2"), local, admin))
+                        .hasMessageEndingWith("--stopped");
+            } finally {
+                Files.move(hidden, pid);
+            }
         }
     }
 
