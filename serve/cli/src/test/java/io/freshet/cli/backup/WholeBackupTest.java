@@ -13,6 +13,7 @@ import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.real.FileTrees;
 import java.io.IOException;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -59,6 +60,18 @@ class WholeBackupTest {
 
         assertThatThrownBy(to::claim).isInstanceOf(CommandException.class).hasMessageEndingWith("exists already");
         assertThat(to.configFile()).exists();
+    }
+
+    /** Within one JVM, that exception is how the lock refuses. */
+    @Test
+    void aBackupThatIsBeingWrittenKeepsItsFolder() throws IOException {
+        BackupFolder to = new BackupFolder(scratch.resolve("tuesday"));
+        try (UnfinishedMark _ = to.claim()) {
+            config.save(to.configFile());
+
+            assertThatThrownBy(to::claim).isInstanceOf(OverlappingFileLockException.class);
+            assertThat(to.configFile()).exists();
+        }
     }
 
     @Test
