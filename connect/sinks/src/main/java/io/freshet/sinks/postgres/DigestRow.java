@@ -22,7 +22,8 @@ final class DigestRow {
 
     private static final String COLUMNS = """
             moment int8 NOT NULL, key_columns text[] NOT NULL, columns text[] NOT NULL, types text[] NOT NULL, view_types text[] NOT NULL,
-            row_count int8 NOT NULL, key_sum numeric NOT NULL, value_sum numeric NOT NULL, column_sums numeric[] NOT NULL, writer_sum numeric""";
+            row_count int8 NOT NULL, key_sum numeric NOT NULL, value_sum numeric NOT NULL, column_sums numeric[] NOT NULL, column_ids int8[] NOT NULL,
+            writer_sum numeric""";
 
     /** The hash of the transaction that wrote a row {@code t}. Unlike a value's, it outlasts the dropping and renaming of columns. */
     static final String WRITER = Digest.hashOf(Stream.of("t.xmin"));
@@ -34,8 +35,9 @@ final class DigestRow {
      *
      * @param types those of the table's columns at the last load
      * @param viewTypes those of the view's columns then
+     * @param ids each column's {@link TableLayout.Attribute#id} then
      */
-    record Subject(List<String> key, List<String> columns, List<String> types, List<String> viewTypes) {
+    record Subject(List<String> key, List<String> columns, List<String> types, List<String> viewTypes, List<Long> ids) {
         static Subject of(TargetTable table) {
             List<ColumnDef> all = table.view().all();
             return new Subject(
@@ -46,7 +48,7 @@ final class DigestRow {
                             .toList(),
                     all.stream()
                             .map(column -> ColumnTypes.nameOf(column.type()))
-                            .toList());
+                            .toList(), table.columns().stream().map(column -> table.attributeOf(column).id()).toList());
         }
 
         boolean hasKeyIn(TableLayout layout) {
@@ -60,6 +62,12 @@ final class DigestRow {
 
         boolean keyFits(TableLayout layout) {
             return fit(key, layout);
+        }
+
+        /** Whether a column of then is this very one, with the same type. */
+        boolean isNow(String column, TableLayout.Attribute present) {
+            int place = columns.indexOf(column);
+            return ids.get(place) == present.id() && types.get(place).equals(present.declared());
         }
 
         boolean fit(List<String> some, TableLayout layout) {
@@ -101,7 +109,7 @@ final class DigestRow {
                 ? Optional.empty()
                 : connection
                         .query(
-                                "SELECT moment, key_columns, columns, types, view_types, row_count >= 0 FROM " + table()
+                                "SELECT moment, key_columns, columns, types, view_types, row_count >= 0, column_ids FROM " + table()
                                         + " WHERE table_name = ?",
                                 row -> new Contents(
                                         row.getLong(1),
@@ -110,7 +118,7 @@ final class DigestRow {
                                                 TableLayout.strings(row, 2),
                                                 TableLayout.strings(row, 3),
                                                 TableLayout.strings(row, 4),
-                                                TableLayout.strings(row, 5))),
+                                                TableLayout.strings(row, 5), TableLayout.strings(row, 7).stream().map(Long::valueOf).toList())),
                                 name)
                         .stream()
                         .findFirst();
@@ -126,10 +134,10 @@ final class DigestRow {
         return matches(layout, "key_sum", sumOf(subject.key()));
     }
 
-    /** The condition that it has as many rows as were written, and in each of these columns the same values. */
-    String hasSameValues(TableLayout layout, Subject subject, List<String> columns) {
+    /** The condition that as many rows {@code t} meet another as were written, with the same values in each of these columns. */
+    String hasSameValues(TableLayout layout, Subject subject, List<String> columns, String which) {
         return matches(
-                layout,
+                layout, which,
                 columns.stream()
                         .map(column -> "column_sums[" + (subject.columns().indexOf(column) + 1) + "]")
                         .collect(joining(", ", "ARRAY[", "]::numeric[]")),
@@ -167,10 +175,10 @@ final class DigestRow {
         Subject subject = Subject.of(table);
         var _ = connection.query(
                 "INSERT INTO " + table() + """
-                 VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?::numeric[]) ON CONFLICT (table_name) DO UPDATE
-                SET (moment, key_columns, columns, types, view_types, row_count, key_sum, value_sum, column_sums, writer_sum) = (excluded.moment, excluded.key_columns,
+                 VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?::numeric[], ?::int8[]) ON CONFLICT (table_name) DO UPDATE
+                SET (moment, key_columns, columns, types, view_types, row_count, key_sum, value_sum, column_sums, column_ids, writer_sum) = (excluded.moment, excluded.key_columns,
                     excluded.columns, excluded.types, excluded.view_types, excluded.row_count, excluded.key_sum, excluded.value_sum,
-                          excluded.column_sums, NULL) RETURNING 1""",
+                          excluded.column_sums, excluded.column_ids, NULL) RETURNING 1""",
                 _ -> true,
                 name,
                 moment,
@@ -181,7 +189,7 @@ final class DigestRow {
                 digest.rows(),
                 digest.keys(),
                 digest.values(),
-                digest.columnsAsText());
+                digest.columnsAsText(), subject.ids().toArray(Long[]::new));
     }
 
     /**

@@ -244,9 +244,8 @@ public final class PostgresTarget implements Target {
         Digest staged = session.staging().digest(survey.table(), stagedRows);
         if (survey.isUnsettled()) {
             survey.evidence().requireKinship(survey.table());
-            // An earlier sink may have had another view.
             if (version.equals(settlesAt)
-                    && (survey.writtenAt() != null || session.staging().isWithin(survey.table()))) {
+                    && survey.evidence().isSettledByStaged(survey.table(), survey.writtenAt() != null)) {
                 // This must outlast a refusal, since the view's history will not.
                 noteStaged(session, survey, staged, version);
                 session.connection().commit(claim.permit());

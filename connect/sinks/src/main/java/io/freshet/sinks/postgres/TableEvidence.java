@@ -76,7 +76,7 @@ record TableEvidence(
             session.keys()
                     .replace(
                             table.keyHash(),
-                            layout.quoted() + " t WHERE " + (hasSameStorage() ? isOfASinksTransaction : "false"));
+                            layout.quoted() + " t WHERE " + (hasSameStorage() && tellsRowsApart(table) ? isOfASinksTransaction : "false"));
             session.digests().replace(table, Digest.UNKNOWN, found.moment());
         }
     }
@@ -93,6 +93,21 @@ record TableEvidence(
         }
     }
 
+    /**
+     * Whether the staged keys, of the version that an unsettled table was last given, find the rows that it was given.
+     *
+     * @param isOwn whether by this sink. An earlier one may have had another view.
+     */
+    boolean isSettledByStaged(TargetTable table, boolean isOwn) throws SQLException {
+        // A column that is replaced takes its indexes with it. Of a table of 0.4.0 there is no other sign.
+        boolean hasSameKey = isOwn && table.isIndexed() && !isRekeyed();
+        return hasSameKey || (session.staging().isWithin(table) && tellsRowsApart(table));
+    }
+
+    private boolean tellsRowsApart(TargetTable table) throws SQLException {
+        return table.enforcesKey() || !session.connection().repeats(table.keyHash(), table.quoted() + " t");
+    }
+
     WrittenRows written(SinkColumns view) throws TargetException {
         return new WrittenRows(
                 session,
@@ -102,12 +117,12 @@ record TableEvidence(
     }
 
     /** What to add to the refusal of a row, if it may be a sink's after all. */
-    String doubt(SinkColumns view) throws SQLException, TargetException {
+    String doubt(SinkColumns view) throws TargetException {
         String reason;
         if (digest == null || !digest.isKnown()) {
             reason = "0.4.0 kept no record of its rows";
         } else if (!written(view).isKeyedAsThen()) {
-            reason = "the key's columns have changed";
+            reason = "the key's columns have changed, or the table was restored";
         } else {
             return "";
         }

@@ -53,6 +53,7 @@ record TableLayout(
     /**
      * A column.
      *
+     * @param id outlasts a renaming and a change of type, but not a dump. A column that replaces it has another.
      * @param declared its type, or the one under its domain
      * @param bare the same without its modifier
      * @param isBuiltIn whether that type comes with PostgreSQL
@@ -60,6 +61,7 @@ record TableLayout(
      * @param isAlwaysIdentity whether it is an identity that no update may set
      */
     record Attribute(
+            long id,
             String name,
             String declared,
             String bare,
@@ -68,7 +70,12 @@ record TableLayout(
             boolean notNull,
             boolean needsValue,
             boolean isGenerated,
-            boolean isAlwaysIdentity) {}
+            boolean isAlwaysIdentity) {
+        /** Whether that is the id of another column of the same table. */
+        boolean isSiblingOf(long other) {
+            return other != id && other >> Short.SIZE == id >> Short.SIZE;
+        }
+    }
 
     /**
      * An index of the table or of a partition that refuses some pairs of rows.
@@ -135,10 +142,12 @@ record TableLayout(
                     UNION ALL SELECT attnum, typbasetype, typtypmod, has_default OR typdefaultbin IS NOT NULL
                     FROM typed JOIN pg_type ON oid = type AND typtype = 'd')
                 SELECT attname, format_type(type, modifier), format_type(type, -1), typtype = 'e', typnamespace = 'pg_catalog'::regnamespace,
-                    attnotnull, attnotnull AND NOT (atthasdef OR has_default) AND attidentity = '', attgenerated <> '', attidentity = 'a'
+                    attnotnull, attnotnull AND NOT (atthasdef OR has_default) AND attidentity = '', attgenerated <> '', attidentity = 'a',
+                    (attrelid::int8 << 16) + attnum
                 FROM typed JOIN pg_type ON oid = type AND typtype <> 'd' JOIN pg_attribute USING (attnum)
                 WHERE attrelid = to_regclass(?) ORDER BY attnum""",
                 row -> new Attribute(
+ row.getLong(10),
                         row.getString(1),
                         row.getString(2),
                         row.getString(3),

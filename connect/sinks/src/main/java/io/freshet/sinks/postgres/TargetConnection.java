@@ -163,6 +163,11 @@ final class TargetConnection {
         return !query("SELECT FROM " + rows + " LIMIT 1", _ -> true).isEmpty();
     }
 
+    /** Whether two of these rows have the same hash. */
+    boolean repeats(String hash, String rows) throws SQLException {
+        return hasRows(rows + " HAVING count(DISTINCT " + hash + ") < count(*)");
+    }
+
     boolean holds(String condition) throws SQLException {
         return query("SELECT " + condition, row -> row.getBoolean(1)).getFirst();
     }

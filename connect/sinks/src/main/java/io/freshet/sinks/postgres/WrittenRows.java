@@ -1,7 +1,7 @@
 package io.freshet.sinks.postgres;
 
-import static java.util.stream.Collectors.joining;
 
+import java.util.stream.IntStream;
 import io.freshet.postgres.server.Session;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -14,6 +14,8 @@ import java.util.List;
  * @param key the present sink's
  */
 record WrittenRows(TableSession session, TableLayout layout, DigestRow.Subject then, List<String> key) {
+    private static final String NO_HASH = "NULL";
+
     /** The condition that a sink wrote the key of a row {@code t}. If the written keys don't tell, the digest may vouch for all. */
     String condition() throws SQLException {
         WrittenKeys written = session.keys();
@@ -26,48 +28,62 @@ record WrittenRows(TableSession session, TableLayout layout, DigestRow.Subject t
         if (session.connection().holds(isUntouched)) {
             return isUntouched;
         }
-        boolean hasKey = then.hasKeyIn(layout);
-        List<String> left = columnsLeft();
-        String isUnchanged = hasKey
-                ? session.digests().hasSameKeys(layout, then)
-                : session.digests().hasSameValues(layout, then, left);
-        // The sums of several columns don't show which values went together.
-        if ((hasKey || (key.size() == 1 && left.containsAll(key)))
-                && session.connection().holds(isUnchanged)) {
-            return isUnchanged;
-        }
-        return hasKey && !then.keyFits(layout) && tellsRowsApart(then.key())
-                ? "(" + written.has(hash) + " OR " + isWrittenInFormerTypes() + ")"
-                : written.has(hash);
+        String isUnchanged = isUnchanged();
+        return session.connection().holds(isUnchanged) ? isUnchanged : written.has(hash);
     }
 
-    /** That by which the written keys know a row {@code t}. If their columns are gone, they may have been renamed to this key's. */
+    /**
+     * That by which the written keys know a row {@code t}, or NULL. A column that was replaced, converted or restored may give anybody's
+     * row a value that was once a key, so it counts only if it finds just the rows that were written.
+     */
     String hash() throws SQLException {
         boolean hasKey = then.hasKeyIn(layout);
-        boolean mayBeRenamed = key.stream()
-                .allMatch(
-                        column -> then.key().contains(column) || !then.columns().contains(column));
+        if (!hasKey && !mayBeRenamed()) {
+            return NO_HASH;
+        }
         List<String> columns = hasKey ? then.key() : key;
-        return (hasKey || mayBeRenamed) && tellsRowsApart(columns) ? Digest.hashOf(columns) : "NULL";
+        String hash = Digest.hashOf(columns);
+        if (areThoseOfTheKey(columns) || findsWhatWasWritten(hash)) {
+            return hash;
+        }
+        String former = hasKey && !then.keyFits(layout) ? hashInFormerTypes() : NO_HASH;
+        return !former.equals(NO_HASH) && findsWhatWasWritten(former) ? former : NO_HASH;
     }
 
     /** Whether the written keys are those of the table's present columns. */
-    boolean isKeyedAsThen() throws SQLException {
-        return then.keyFits(layout) && tellsRowsApart(then.key());
+    boolean isKeyedAsThen() {
+        return areThoseOfTheKey(then.key());
     }
 
-    /** A column that was added in place of the key's has its default in every row, and that may once have been a key. */
-    private boolean tellsRowsApart(List<String> columns) throws SQLException {
-        if (layout.indexes().stream().anyMatch(index -> index.columns().containsAll(columns))) {
-            return true;
+    private boolean mayBeRenamed() {
+        return key.stream().allMatch(column -> then.key().contains(column) || !then.columns().contains(column));
+    }
+
+    private boolean areThoseOfTheKey(List<String> columns) {
+        return columns.size() == then.key().size()
+                && IntStream.range(0, columns.size()).allMatch(place -> isNow(then.key().get(place), columns.get(place)));
+    }
+
+    private boolean isNow(String former, String present) {
+        return layout.attribute(present).filter(found -> then.isNow(former, found)).isPresent();
+    }
+
+    private boolean findsWhatWasWritten(String hash) throws SQLException {
+        String isFound = session.keys().has(hash);
+        return session.connection().holds(session.digests().hasSameValues(layout, then, witnesses(), isFound))
+                && !session.connection().repeats(hash, layout.quoted() + " t WHERE " + isFound);
+    }
+
+    /** The condition that the digest vouches for all rows. */
+    private String isUnchanged() {
+        DigestRow digests = session.digests();
+        if (then.hasKeyIn(layout)) {
+            return digests.hasSameKeys(layout, then)
+                    + (isKeyedAsThen() ? "" : " AND " + digests.hasSameValues(layout, then, witnesses(), "true"));
         }
-        String hash = Digest.hashOf(columns);
-        String isUniform = columns.stream()
-                .map(column -> "min(%1$s) = max(%1$s)".formatted(Digest.hashOf(List.of(column))))
-                .collect(joining(" OR "));
-        return !session.connection()
-                .hasRows("%s t HAVING (%s) AND count(DISTINCT %s) < count(*)"
-                        .formatted(layout.quoted(), isUniform, hash));
+        List<String> left = columnsLeft();
+        // The sums of several columns don't show which values went together.
+        return key.size() == 1 && left.containsAll(key) ? digests.hasSameValues(layout, then, left, "true") : "false";
     }
 
     /** Those that have kept their types, and the key's whatever theirs. */
@@ -78,7 +94,15 @@ record WrittenRows(TableSession session, TableLayout layout, DigestRow.Subject t
                 .toList();
     }
 
-    private String isWrittenInFormerTypes() throws SQLException {
+    /** The columns that must still have their values: those that have kept their types, and are not known to be replacements. */
+    private List<String> witnesses() {
+        return then.columns().stream()
+                .filter(column -> then.fit(List.of(column), layout)
+                        && !layout.attribute(column).orElseThrow().isSiblingOf(then.ids().get(then.columns().indexOf(column))))
+                .toList();
+    }
+
+    private String hashInFormerTypes() throws SQLException {
         List<String> formerValues = new ArrayList<>();
         StringBuilder losesNothing = new StringBuilder("true");
         for (String column : then.key()) {
@@ -93,6 +117,6 @@ record WrittenRows(TableSession session, TableLayout layout, DigestRow.Subject t
         String hash = Digest.hashOf(formerValues.stream());
         boolean casts = session.connection()
                 .attempt("SELECT count(%s), bool_and(%s) FROM %s t".formatted(hash, losesNothing, layout.quoted()));
-        return casts ? losesNothing + " AND " + session.keys().has(hash) : "false";
+        return casts ? "CASE WHEN %s THEN %s END".formatted(losesNothing, hash) : NO_HASH;
     }
 }

@@ -343,6 +343,44 @@ class TableIntegrityTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {
+        "DROP k, ADD k bigint DEFAULT 3, ADD UNIQUE (k, own)",
+        "DROP k, ADD k bigint DEFAULT 3; UPDATE %s SET k = right(v, 1)::int WHERE own IS NULL",
+        "DROP k, ADD k bigserial PRIMARY KEY",
+        "ALTER k TYPE bigint USING abs(k)"})
+    void keepsARowToWhichAChangeOfTheKeysColumnGivesAWrittenKey(String change) throws Exception {
+        String name = "given_" + change.length();
+        target("CREATE TABLE " + name + " (k int, v text, own text)");
+        createSink(name, 3);
+        trial.sql("DROP SINK " + name, "DELETE FROM orders." + name + " WHERE k = 3", "REFRESH MATERIALIZED VIEW " + name);
+        target(
+                "DELETE FROM %1$s WHERE k = 3; INSERT INTO %1$s VALUES (-3, 'precious', 'mine')".formatted(name),
+                "ALTER TABLE " + name + " " + change.formatted(name));
+        trial.sql(sink(name));
+        eventually(() -> assertThat(trial.sql(
+                        "SELECT name FROM freshet.sinks WHERE frontier IS NOT NULL OR waiting_for ~ 'no sink wrote'"))
+                .contains(name));
+        assertThat(target("SELECT v FROM " + name)).contains("precious");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "ALTER TABLE %1$s ADD n bigint; UPDATE %1$s SET n = k; ALTER TABLE %1$s DROP k; ALTER TABLE %1$s RENAME n TO k",
+        "ALTER TABLE %1$s ALTER k TYPE numeric(9, 2)",
+        "ALTER TABLE %1$s ALTER k TYPE bigint, DROP v, ADD v text",
+        "CREATE TABLE dumped AS TABLE %1$s; DROP TABLE %1$s; ALTER TABLE dumped RENAME TO %1$s"})
+    void knowsItsRowsInAnotherColumnThatHasTheirKeys(String change) throws Exception {
+        String name = "carried_" + change.length();
+        createSink(name, 3);
+        trial.sql("DROP MATERIALIZED VIEW " + name + " CASCADE");
+        target(change.formatted(name));
+        trial.sql(
+                "CREATE MATERIALIZED VIEW %1$s AS SELECT k::int2, v FROM orders.%1$s WHERE k < 3".formatted(name),
+                sink(name));
+        eventually(() -> assertThat(target("SELECT v FROM " + name)).containsExactlyInAnyOrder("v1", "v2"));
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"", "PARTITION BY LIST (a); CREATE TABLE renamed_part PARTITION OF %s DEFAULT"})
     void knowsItsRowsByTheirTransactionsOnceAWiderKeysColumnsAreRenamed(String partitioning) throws Exception {
         String name = "renamed_" + partitioning.length();
