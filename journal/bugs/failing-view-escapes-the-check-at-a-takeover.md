@@ -12,4 +12,4 @@ A model testing the operator's tools found it. Scripts in `wrong/`: `upgrade-kee
 **Tests.** The scripts, `TakeoverTest.anErrorThatOnlyTheHolderComputedDoesNotOutlastIt`, and `RenewalTest.theRaiseToVersion6ReplacesAViewWithAList`.
 
 **Cost.** If a standby's plan gives a failing view other errors than its holder's, the takeover becomes a rebuild of the group.
-I expected one rebuild, and the test saw five: its worker fills at once, and so at the store's own moment until the next is taken.
+I expected one rebuild, and the test saw five: its worker fills at once, and so at the store's own moment until the next is taken. [That is fixed](run-that-differs-is-rebuilt-in-vain.md).

@@ -40,6 +40,7 @@ final class StoreCluster {
     private Catalog catalog = Catalog.empty(List.of(Oracle.SOURCE));
     private long catalogVersion;
     private boolean writing = true;
+    private boolean sourceIsUp = true;
 
     /** A gateway that is nothing but its mirror. */
     record Gateway(Mirror mirror) implements Node {
@@ -121,6 +122,11 @@ final class StoreCluster {
         writing = isWriting;
     }
 
+    /** While this is off, no moment is taken. */
+    void setSourceUp(boolean isUp) {
+        sourceIsUp = isUp;
+    }
+
     Moment latest() {
         return moments.getLast();
     }
@@ -164,7 +170,9 @@ final class StoreCluster {
                 ? 0
                 : position(latest()) + (writing ? sim.random().nextInt(1, 3) : 0);
         long micros = sim.elapsed().toNanos() / 1000;
-        moments.add(new Moment(2L * (moments.size() + 1), micros, micros, frontier(position)));
+        if (sourceIsUp) {
+            moments.add(new Moment(2L * (moments.size() + 1), micros, micros, frontier(position)));
+        }
         sim.after(STEP, this::takeMoment);
     }
 }

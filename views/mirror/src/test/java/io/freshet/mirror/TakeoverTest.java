@@ -120,9 +120,27 @@ class TakeoverTest {
         cluster.sim.node("worker-1").kill();
         cluster.runSeconds(3);
 
-        // A fill at the store's own moment differs again, so it is rebuilt until there is a later one.
-        assertThat(standby.rebuilds()).isBetween(1, 5);
+        assertThat(standby.rebuilds()).isEqualTo(1);
         assertThat(standby.published().holdsAllLeases()).isTrue();
+        cluster.sim.runUntil(new Dispatcher(cluster, busy, Where.ALL, Duration.ZERO).connect(1)::isCurrent);
+    }
+
+    @Test
+    void aRunThatDiffersIsRebuiltOnlyOnceThereIsALaterMoment() {
+        FakeWorker standby = cluster.startWorker(2, views, 0);
+        cluster.runSeconds(1);
+        dispatcher.disconnect();
+        holder.inventAnError();
+        cluster.runSeconds(1);
+        cluster.setSourceUp(false);
+        cluster.runSeconds(1);
+        cluster.sim.node("worker-1").kill();
+        cluster.runSeconds(10);
+        assertThat(standby.rebuilds()).isZero();
+
+        cluster.setSourceUp(true);
+        cluster.runSeconds(3);
+        assertThat(standby.rebuilds()).isEqualTo(1);
         cluster.sim.runUntil(new Dispatcher(cluster, busy, Where.ALL, Duration.ZERO).connect(1)::isCurrent);
     }
 

@@ -42,22 +42,29 @@ final class TakeoverCheck {
         unchecked.remove(view);
     }
 
-    /** Checks the views whose versions the run has reached. One that is older than its fill will be replaced whole. */
+    /**
+     * Checks the views whose versions the run has begun to pass. A rebuild any sooner might fill at the same moment, and replace nothing.
+     * A view that is older than the run's fill will be replaced whole.
+     */
     boolean findsDifference() {
         if (unchecked.isEmpty()) {
             return false;
         }
         List<StepPart> steps = backlog.all();
+        long newest = steps.isEmpty() ? backlog.head() : steps.getLast().to().seq();
         boolean differs = unchecked.entrySet().stream().anyMatch(entry -> {
             Held held = entry.getValue();
-            boolean comparable = held.version() <= backlog.head()
-                    && !backlog.needsFill(held.version())
-                    && !backlog.leapsOver(held.version());
+            boolean comparable =
+                    isPassed(held, newest) && !backlog.needsFill(held.version()) && !backlog.leapsOver(held.version());
             return comparable
                     && !computedAt(entry.getKey(), held.version(), steps).equals(held.digest());
         });
-        unchecked.values().removeIf(held -> held.version() <= backlog.head());
+        unchecked.values().removeIf(held -> isPassed(held, newest));
         return differs;
+    }
+
+    private boolean isPassed(Held held, long newest) {
+        return held.version() <= backlog.head() && held.version() < newest;
     }
 
     private RowDigest computedAt(long view, long version, List<StepPart> steps) {
