@@ -46,6 +46,11 @@ public record RealTargets(Env env) implements Targets {
         }
     }
 
+    @Override
+    public boolean hasUnfencedWriter(SinkDef.Destination destination, Duration patience) throws TargetException {
+        return destination instanceof SinkDef.Table table && TableRelease.missesAWriter(table, env.config(), patience);
+    }
+
     /** A sink of a backup, for the cluster that is restored from it. It is stopped, or two histories would write one target. */
     public static SinkDef restored(SinkDef sink, ClusterConfig from, ClusterConfig to) {
         return sink.with(

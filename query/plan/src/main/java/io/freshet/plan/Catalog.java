@@ -675,6 +675,7 @@ public final class Catalog {
     public Catalog apply(List<CatalogChange> changes) {
         Catalog next = new Catalog(version + 1, entries());
         new CatalogEdit(next).make(changes);
+        new EndedRuns(this, next).record();
         new FormerNames(next).settle(this);
         return next;
     }

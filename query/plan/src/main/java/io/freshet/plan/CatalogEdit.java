@@ -104,7 +104,6 @@ final class CatalogEdit {
         }
         next.indexes.values().removeIf(index -> !isIndexable(index));
         sinks.requireViews(this::dependedOn);
-        sinks.noteEndedRuns();
         settleRoles();
         next.properties.values().removeIf(property -> !property.belongsIn(next));
         if (!changed.isEmpty()) {

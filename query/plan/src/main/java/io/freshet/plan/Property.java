@@ -216,11 +216,19 @@ public sealed interface Property extends CatalogEntry {
         }
     }
 
-    /** A sink as it ran until it was stopped, dropped or started anew. A gateway removes this once no commit of that run can reach its target. */
+    /**
+     * A sink as it ran until it was stopped, dropped or started anew. A gateway removes this once no commit of that run can reach its target.
+     *
+     * @param dropped the sink once it is dropped, and whatever the statement that dropped it may have named
+     */
     @Tag(120)
     @Since(6)
-    record UnfinishedRun(SinkDef run) implements Property {
+    record UnfinishedRun(SinkDef run, List<CatalogObject> dropped) implements Property {
         public static final int SINCE_VERSION = 6;
+
+        public UnfinishedRun(SinkDef run) {
+            this(run, List.of());
+        }
 
         public static Stream<SinkDef> allIn(Catalog catalog) {
             return catalog.properties(UnfinishedRun.class).map(UnfinishedRun::run);

@@ -72,6 +72,14 @@ public record SinkDef(long id, String name, long relation, List<String> key, Des
         return destination.toString().equals(other.destination.toString());
     }
 
+    /** Whether a claim or a release of one fences the other. Each role of PostgreSQL may have its own table of progress. */
+    public boolean sharesProgressWith(SinkDef other) {
+        return sharesTargetWith(other)
+                && !(destination instanceof Table own
+                        && other.destination instanceof Table others
+                        && !own.server.user().equals(others.server.user()));
+    }
+
     /** The refusal of another sink on its target. */
     public SqlException hasTheTarget() {
         return new SqlException(SqlState.DUPLICATE_OBJECT, "sink \"" + name + "\" already writes " + destination);

@@ -1,12 +1,10 @@
 package io.freshet.plan;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -14,13 +12,11 @@ import java.util.function.BiFunction;
 /** What one batch of changes must leave true of sinks: each has its own name and target, and a view with the columns that it knows. */
 final class SinkRules {
     private final Catalog next;
-    private final List<SinkDef> ranBefore;
     private final Map<Long, ViewDef> dropped = new HashMap<>();
     private final Set<Long> replaced = new HashSet<>();
 
     SinkRules(Catalog next) {
         this.next = next;
-        this.ranBefore = next.sinks().stream().filter(sink -> !sink.isStopped()).toList();
     }
 
     /** @param isWholeTransaction false if earlier changes of its transaction may be in the catalog, and not in this batch */
@@ -91,13 +87,6 @@ final class SinkRules {
     /** The view may yet be made again in this batch. */
     void dropping(ViewDef view) {
         dropped.put(view.relation(), view);
-    }
-
-    /** Ends a batch. */
-    void noteEndedRuns() {
-        if (ClusterVersion.spoken() >= Property.UnfinishedRun.SINCE_VERSION) {
-            ranBefore.stream().filter(run -> !run.isIn(next)).forEach(run -> next.set(new Property.UnfinishedRun(run)));
-        }
     }
 
     void requireViews(BiFunction<String, String, SqlException> dependedOn) {

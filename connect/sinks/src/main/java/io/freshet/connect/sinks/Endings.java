@@ -13,9 +13,11 @@ import io.freshet.runtime.net.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -26,6 +28,8 @@ public final class Endings {
 
     private static final Duration PATIENCE = Duration.ofSeconds(20);
     private static final Duration PAUSE = Duration.ofSeconds(1);
+    /** So long after a run has ended, its target begins no commit of it. */
+    private static final Duration LAST_COMMIT = CatalogLease.TERM.plus(Permit.GRACE);
 
     /** What is known of a sink's last commit. */
     public enum Ending {
@@ -36,11 +40,15 @@ public final class Endings {
         IN_DOUBT
     }
 
+    /** A run of another role, and the sink whose login looks for its last commit. */
+    private record Watch(SinkDef run, SinkDef witness) {}
+
     private final Env loop;
     private final Targets targets;
     private final LastCommits commits;
     private final Map<String, CallClient<Question, Account>> gateways = new HashMap<>();
     private final UnfinishedRuns unfinished;
+    private final Set<Watch> watches = new HashSet<>();
 
     public Endings(Env loop, ControllerClient controller, Targets targets) {
         this.loop = loop;
@@ -68,9 +76,43 @@ public final class Endings {
             if (failure.isPresent()) {
                 then.accept(failure);
             } else {
-                unfinished.removeFenced(run, run.epoch(), () -> then.accept(failure));
+                onFenced(run, run.epoch(), () -> then.accept(failure));
             }
         });
+    }
+
+    /** A claim or a release by this sink has succeeded, so the runs on its target up to an epoch are over, or soon will be. */
+    void onFenced(SinkDef sink, long lastEpoch, Runnable then) {
+        unfinished
+                .all()
+                .filter(run -> run.epoch() <= lastEpoch && run.sharesTargetWith(sink) && !run.sharesProgressWith(sink))
+                .map(run -> new Watch(run, sink))
+                .filter(watches::add)
+                .forEach(watch -> lookAfter(LAST_COMMIT, watch));
+        unfinished.remove(run -> run.epoch() <= lastEpoch && run.sharesProgressWith(sink), then);
+    }
+
+    /** A failure ends the watch, and the witness's next claim begins another. */
+    private void lookAfter(Duration pause, Watch watch) {
+        loop.schedule(
+                pause,
+                () -> loop.<Optional<Boolean>>offload(() -> othersAreWriting(watch.witness()), found -> {
+                    if (found.isEmpty()) {
+                        watches.remove(watch);
+                    } else if (found.get()) {
+                        lookAfter(PAUSE, watch);
+                    } else {
+                        unfinished.remove(watch.run()::equals, () -> watches.remove(watch));
+                    }
+                }));
+    }
+
+    private Optional<Boolean> othersAreWriting(SinkDef witness) {
+        try {
+            return Optional.of(targets.hasUnfencedWriter(witness.destination(), CatalogLease.TERM));
+        } catch (TargetException | RuntimeException _) {
+            return Optional.empty();
+        }
     }
 
     private Optional<TargetException> failureOfRelease(SinkDef run) {
@@ -90,7 +132,7 @@ public final class Endings {
                 then.accept(Ending.RELEASED);
                 return;
             }
-            Duration left = CatalogLease.TERM.plus(Permit.GRACE).minusNanos(loop.nanoTime() - endedAt);
+            Duration left = LAST_COMMIT.minusNanos(loop.nanoTime() - endedAt);
             loop.schedule(
                     left.isNegative() ? Duration.ZERO : left,
                     () -> askIfQuiet(run, failure.get(), isQuiet -> {

@@ -2,6 +2,7 @@ package io.freshet.connect.sinks;
 
 import io.freshet.core.ClusterVersion;
 import io.freshet.plan.Catalog;
+import io.freshet.plan.EndedRuns;
 import io.freshet.plan.Property.UnfinishedRun;
 import io.freshet.plan.SinkDef;
 import java.time.Duration;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Releases the target of each sink that has ended. The statement has done that, unless the target was down or its gateway
@@ -28,7 +30,7 @@ final class Releases {
     private List<SinkDef> running = List.of();
     private Set<SinkDef> recorded = Set.of();
     private Set<SinkDef> dropped = Set.of();
-    private long version = -1;
+    private @Nullable Catalog known;
     private boolean isAttempting;
 
     Releases(SinkEnv env, Endings endings) {
@@ -37,13 +39,14 @@ final class Releases {
     }
 
     void follow(Catalog catalog) {
-        if (catalog.version() == version) {
+        Catalog before = known;
+        if (before != null && catalog.version() == before.version()) {
             return;
         }
-        version = catalog.version();
+        known = catalog;
         List<SinkDef> ended = running.stream().filter(run -> !run.isIn(catalog)).toList();
-        if (ClusterVersion.spoken() < UnfinishedRun.SINCE_VERSION) {
-            ended.forEach(endings.unfinished()::remember);
+        if (before != null && ClusterVersion.spoken() < UnfinishedRun.SINCE_VERSION) {
+            endings.unfinished().remember(new EndedRuns(before, catalog));
         }
         List<SinkDef> unfinished = UnfinishedRun.allIn(catalog).toList();
         Stream.concat(ended.stream(), unfinished.stream().filter(run -> !recorded.contains(run)))
@@ -51,7 +54,8 @@ final class Releases {
                 .forEach(run -> attemptAfter(FIRST_PAUSE, run, env.loop().nanoTime()));
         recorded = Set.copyOf(unfinished);
         running = catalog.sinks().stream().filter(sink -> !sink.isStopped()).toList();
-        forgetInTime(unfinished.stream()
+        forgetInTime(endings.unfinished()
+                .all()
                 .filter(run -> catalog.sink(run.id()).isEmpty())
                 .toList());
     }

@@ -136,7 +136,7 @@ final class SinkJob {
 
     /** Returns as much of what the target says as the session is to go by. */
     Target.Granted onClaimed(Target.Granted found) {
-        endings.unfinished().removeFenced(sink, sink.epoch() - 1, () -> {});
+        endings.onFenced(sink, sink.epoch() - 1, () -> {});
         if (failedUnclaimed) {
             failure = null;
         }

@@ -19,7 +19,12 @@ public interface Targets {
 
     /**
      * Fences a sink that has ended, ends its transaction and throws away its unfinished load, unless a later sink has claimed the target.
-     * It makes nothing that is missing. Unlike the other methods, it blocks.
+     * It makes nothing that is missing. It blocks.
      */
     void release(SinkDef.Destination destination, Holder released, Duration patience) throws TargetException;
+
+    /** Whether a sink that this login's claims don't fence has a transaction open on the target. It blocks. */
+    default boolean hasUnfencedWriter(SinkDef.Destination destination, Duration patience) throws TargetException {
+        return false;
+    }
 }

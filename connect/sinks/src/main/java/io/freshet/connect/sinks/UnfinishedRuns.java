@@ -2,6 +2,7 @@ package io.freshet.connect.sinks;
 
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.EndedRuns;
 import io.freshet.plan.Property.UnfinishedRun;
 import io.freshet.plan.SinkDef;
 import io.freshet.runtime.Env;
@@ -20,7 +21,7 @@ public final class UnfinishedRuns {
     private final ControllerClient controller;
 
     /** Those that ended at an earlier version. */
-    private final Set<SinkDef> unrecorded = new CopyOnWriteArraySet<>();
+    private final Set<UnfinishedRun> unrecorded = new CopyOnWriteArraySet<>();
 
     private final List<Removal> waiting = new ArrayList<>();
     private boolean isWriting;
@@ -32,23 +33,22 @@ public final class UnfinishedRuns {
 
     /** Any thread may call it. */
     public Stream<SinkDef> all() {
-        return Stream.concat(UnfinishedRun.allIn(controller.catalog()), unrecorded.stream())
-                .distinct();
+        return records().map(UnfinishedRun::run).distinct();
     }
 
-    /** For a run whose end the catalog may not have recorded. Any thread may call it. */
-    public void remember(SinkDef run) {
-        unrecorded.add(run);
+    /** Any thread may call it. */
+    public Stream<UnfinishedRun> records() {
+        return Stream.concat(controller.catalog().properties(UnfinishedRun.class), unrecorded.stream());
     }
 
-    /** Removes the runs on this sink's target up to an epoch, since a claim or a release has fenced them. */
-    void removeFenced(SinkDef sink, long lastEpoch, Runnable then) {
-        remove(run -> run.epoch() <= lastEpoch && run.sharesTargetWith(sink), then);
+    /** For runs whose end the catalog may not have recorded. Any thread may call it. */
+    public void remember(EndedRuns ended) {
+        unrecorded.addAll(ended.including(all()));
     }
 
     /** It calls back even if the catalog can't be changed. What stays there only makes the next statement ask again. */
     void remove(Predicate<SinkDef> which, Runnable then) {
-        unrecorded.removeIf(which);
+        unrecorded.removeIf(each -> which.test(each.run()));
         waiting.add(new Removal(which, then));
         write();
     }

@@ -48,7 +48,10 @@ final class DigestRow {
                             .toList(),
                     all.stream()
                             .map(column -> ColumnTypes.nameOf(column.type()))
-                            .toList(), table.columns().stream().map(column -> table.attributeOf(column).id()).toList());
+                            .toList(),
+                    table.columns().stream()
+                            .map(column -> table.attributeOf(column).id())
+                            .toList());
         }
 
         boolean hasKeyIn(TableLayout layout) {
@@ -62,6 +65,10 @@ final class DigestRow {
 
         boolean keyFits(TableLayout layout) {
             return fit(key, layout);
+        }
+
+        long idOf(String column) {
+            return ids.get(columns.indexOf(column));
         }
 
         /** Whether a column of then is this very one, with the same type. */
@@ -109,8 +116,8 @@ final class DigestRow {
                 ? Optional.empty()
                 : connection
                         .query(
-                                "SELECT moment, key_columns, columns, types, view_types, row_count >= 0, column_ids FROM " + table()
-                                        + " WHERE table_name = ?",
+                                "SELECT moment, key_columns, columns, types, view_types, row_count >= 0, column_ids FROM "
+                                        + table() + " WHERE table_name = ?",
                                 row -> new Contents(
                                         row.getLong(1),
                                         row.getBoolean(6),
@@ -118,7 +125,10 @@ final class DigestRow {
                                                 TableLayout.strings(row, 2),
                                                 TableLayout.strings(row, 3),
                                                 TableLayout.strings(row, 4),
-                                                TableLayout.strings(row, 5), TableLayout.strings(row, 7).stream().map(Long::valueOf).toList())),
+                                                TableLayout.strings(row, 5),
+                                                TableLayout.strings(row, 7).stream()
+                                                        .map(Long::valueOf)
+                                                        .toList())),
                                 name)
                         .stream()
                         .findFirst();
@@ -137,7 +147,8 @@ final class DigestRow {
     /** The condition that as many rows {@code t} meet another as were written, with the same values in each of these columns. */
     String hasSameValues(TableLayout layout, Subject subject, List<String> columns, String which) {
         return matches(
-                layout, which,
+                layout,
+                which,
                 columns.stream()
                         .map(column -> "column_sums[" + (subject.columns().indexOf(column) + 1) + "]")
                         .collect(joining(", ", "ARRAY[", "]::numeric[]")),
@@ -189,7 +200,8 @@ final class DigestRow {
                 digest.rows(),
                 digest.keys(),
                 digest.values(),
-                digest.columnsAsText(), subject.ids().toArray(Long[]::new));
+                digest.columnsAsText(),
+                subject.ids().toArray(Long[]::new));
     }
 
     /**

@@ -88,6 +88,15 @@ final class ProgressRow {
         return select(" FOR UPDATE");
     }
 
+    /** Whether a transaction has locks on the target and on another role's table of progress. Every role sees all locks. */
+    boolean isWrittenUnderAnother() throws SQLException {
+        return !connection.query("""
+                WITH held AS (SELECT * FROM pg_locks WHERE database = (SELECT oid FROM pg_database WHERE datname = current_database()))
+                SELECT FROM held target JOIN held progress USING (virtualtransaction) JOIN pg_class ON oid = progress.relation
+                WHERE target.relation = to_regclass(?) AND progress.mode = 'RowExclusiveLock' AND relkind = 'r'
+                    AND starts_with(relname, ?) AND oid IS DISTINCT FROM to_regclass(?)""", _ -> true, table, TABLE, table()).isEmpty();
+    }
+
     /** For a row that has been locked, whose table has been made again. */
     void forgetTable() throws SQLException, TargetException {
         run(update(newStamp(), "frontier = NULL, written = NULL, staged_frontier = NULL", List.of(), null));

@@ -76,7 +76,8 @@ record TableEvidence(
             session.keys()
                     .replace(
                             table.keyHash(),
-                            layout.quoted() + " t WHERE " + (hasSameStorage() && tellsRowsApart(table) ? isOfASinksTransaction : "false"));
+                            layout.quoted() + " t WHERE "
+                                    + (hasSameStorage() && tellsRowsApart(table) ? isOfASinksTransaction : "false"));
             session.digests().replace(table, Digest.UNKNOWN, found.moment());
         }
     }
@@ -135,7 +136,9 @@ record TableEvidence(
 
     private Authorship unproven(SinkColumns view) throws SQLException, TargetException {
         return isOnlyRekeyed()
-                        || (isRekeyed() && !hasRow("NOT (" + written(view).condition() + ")"))
+                        || (isRekeyed()
+                                && (written(view).seemAllWritten()
+                                        || !hasRow("NOT (" + written(view).condition() + ")")))
                 ? Authorship.UNSETTLED
                 : Authorship.OTHERS;
     }

@@ -147,7 +147,7 @@ record TableLayout(
                 FROM typed JOIN pg_type ON oid = type AND typtype <> 'd' JOIN pg_attribute USING (attnum)
                 WHERE attrelid = to_regclass(?) ORDER BY attnum""",
                 row -> new Attribute(
- row.getLong(10),
+                        row.getLong(10),
                         row.getString(1),
                         row.getString(2),
                         row.getString(3),

@@ -9,9 +9,28 @@ import java.time.Duration;
 
 /** Ends a sink's hold on its table. It leaves the table itself alone, so no lock on that holds it up. */
 public final class TableRelease {
+    @FunctionalInterface
+    private interface Errand {
+        boolean run(TableSession session) throws SQLException, TargetException;
+    }
+
     private TableRelease() {}
 
     public static void run(SinkDef.Table table, Holder released, ClusterConfig config, Duration patience)
+            throws TargetException {
+        var _ = inSession(table, config, patience, session -> {
+            run(session, table, released);
+            return true;
+        });
+    }
+
+    /** Whether a sink with another table of progress is writing the table, so that no release by this role would wait for it. */
+    public static boolean missesAWriter(SinkDef.Table table, ClusterConfig config, Duration patience)
+            throws TargetException {
+        return inSession(table, config, patience, session -> session.progress().isWrittenUnderAnother());
+    }
+
+    private static boolean inSession(SinkDef.Table table, ClusterConfig config, Duration patience, Errand errand)
             throws TargetException {
         try {
             // Its session has no holder's name, or two releases would end each other.
@@ -19,7 +38,7 @@ public final class TableRelease {
             try {
                 // Or the server would go on waiting, with the progress locked, after this has given up.
                 connection.execute("SET LOCAL lock_timeout = " + patience.toMillis());
-                run(TableSession.of(connection, table), table, released);
+                return errand.run(TableSession.of(connection, table));
             } finally {
                 connection.close(false);
             }

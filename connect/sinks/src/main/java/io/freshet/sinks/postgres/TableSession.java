@@ -53,6 +53,10 @@ record TableSession(
 
     /** A pooler's session may keep its name for the next client, so only one that is in a sink's transaction is ended. */
     void endSessionsUpTo(SinkDef.Table table, Holder holder) throws SQLException {
+        // The lock on the progress fences, so a role that may not only waits longer for it.
+        if (!connection.holds("has_function_privilege('pg_catalog.pg_terminate_backend(int4, int8)', 'EXECUTE')")) {
+            return;
+        }
         var _ = connection.query(
                 """
                 SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid <> pg_backend_pid() AND usename = session_user

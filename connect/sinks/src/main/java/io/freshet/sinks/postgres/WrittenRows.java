@@ -1,11 +1,10 @@
 package io.freshet.sinks.postgres;
 
-
-import java.util.stream.IntStream;
 import io.freshet.postgres.server.Session;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Tells under which of a table's keys a sink wrote, also after the key's columns have changed. It may read the table through.
@@ -50,22 +49,42 @@ record WrittenRows(TableSession session, TableLayout layout, DigestRow.Subject t
         return !former.equals(NO_HASH) && findsWhatWasWritten(former) ? former : NO_HASH;
     }
 
+    /** Whether the key's columns have at most been converted, and each row has a written key. That is enough to take the table. */
+    boolean seemAllWritten() throws SQLException {
+        WrittenKeys written = session.keys();
+        return then.key().stream()
+                        .allMatch(column -> layout.attribute(column)
+                                .filter(found -> found.id() == then.idOf(column))
+                                .isPresent())
+                && !session.connection()
+                        .hasRows("%s t WHERE NOT %s AND NOT %s"
+                                .formatted(
+                                        layout.quoted(),
+                                        written.has(Digest.hashOf(then.key())),
+                                        written.has(hashInFormerTypes())));
+    }
+
     /** Whether the written keys are those of the table's present columns. */
     boolean isKeyedAsThen() {
         return areThoseOfTheKey(then.key());
     }
 
     private boolean mayBeRenamed() {
-        return key.stream().allMatch(column -> then.key().contains(column) || !then.columns().contains(column));
+        return key.stream()
+                .allMatch(
+                        column -> then.key().contains(column) || !then.columns().contains(column));
     }
 
     private boolean areThoseOfTheKey(List<String> columns) {
         return columns.size() == then.key().size()
-                && IntStream.range(0, columns.size()).allMatch(place -> isNow(then.key().get(place), columns.get(place)));
+                && IntStream.range(0, columns.size())
+                        .allMatch(place -> isNow(then.key().get(place), columns.get(place)));
     }
 
     private boolean isNow(String former, String present) {
-        return layout.attribute(present).filter(found -> then.isNow(former, found)).isPresent();
+        return layout.attribute(present)
+                .filter(found -> then.isNow(former, found))
+                .isPresent();
     }
 
     private boolean findsWhatWasWritten(String hash) throws SQLException {
@@ -98,7 +117,7 @@ record WrittenRows(TableSession session, TableLayout layout, DigestRow.Subject t
     private List<String> witnesses() {
         return then.columns().stream()
                 .filter(column -> then.fit(List.of(column), layout)
-                        && !layout.attribute(column).orElseThrow().isSiblingOf(then.ids().get(then.columns().indexOf(column))))
+                        && !layout.attribute(column).orElseThrow().isSiblingOf(then.idOf(column)))
                 .toList();
     }
 

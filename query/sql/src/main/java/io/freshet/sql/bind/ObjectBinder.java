@@ -20,7 +20,6 @@ import io.freshet.sql.ast.ObjectStatement.Target;
 import io.freshet.sql.ast.Statement;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.rel.Lists;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -77,13 +76,8 @@ final class ObjectBinder {
 
     private Bound drop(ObjectStatement.Drop drop) {
         Cascade cascade = new Cascade(context);
-        List<CatalogChange> repeated = new ArrayList<>();
         for (Target target : drop.targets()) {
-            if (repeated.addAll(unfinishedDropsOf(target))) {
-                names.requireSuperuser("change a sink");
-                continue;
-            }
-            if (drop.ifExists() && names.find(target).isEmpty()) {
+            if ((drop.ifExists() || isUnfinished(target)) && names.find(target).isEmpty()) {
                 cascade.notices.add(target.kind() + " \"" + target.name().name() + "\" does not exist, skipping");
                 continue;
             }
@@ -99,20 +93,14 @@ final class ObjectBinder {
             cascade.reachDependents();
         }
         return definitions.define(
-                "DROP " + drop.targets().getFirst().kind().keywords(),
-                Lists.concat(cascade.changes(), repeated),
-                cascade.notices);
+                "DROP " + drop.targets().getFirst().kind().keywords(), cascade.changes(), cascade.notices);
     }
 
     /** A sink can be dropped again for as long as a commit of it may be on its way. */
-    private List<CatalogChange> unfinishedDropsOf(Target target) {
-        String name = target.name().name();
-        return target.kind() != ObjectKind.SINK || catalog.sink(name).isPresent()
-                ? List.of()
-                : Property.UnfinishedRun.allIn(catalog)
-                        .filter(run -> run.name().equals(name))
-                        .<CatalogChange>map(run -> new CatalogChange.DropSink(run.id()))
-                        .toList();
+    private boolean isUnfinished(Target target) {
+        return target.kind() == ObjectKind.SINK
+                && Property.UnfinishedRun.allIn(catalog)
+                        .anyMatch(run -> run.name().equals(target.name().name()));
     }
 
     private void drop(CatalogObject object, boolean withMembers, Cascade cascade) {

@@ -9,6 +9,7 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.rows.RowCursor;
 import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.statement.Planned;
+import io.freshet.gateway.transaction.Transaction;
 import io.freshet.gateway.wire.Backend;
 import io.freshet.gateway.wire.Formats;
 import io.freshet.gateway.wire.RowEncoder;
@@ -178,6 +179,10 @@ final class StatementRunner {
     private CompletableFuture<Result> run(Job job, CachedStatement text, Execution execution) {
         Planned planned = execution.planned();
         Bindings bindings = execution.bindings();
+        if (text.isDefinition()) {
+            Transaction transaction = session.transactions.current();
+            transaction.droppedNames().note(text.syntax(), transaction.user().name());
+        }
         return switch (planned.prepared().statement()) {
             case Bound.Modify modify ->
                 beforeWriting(job, modify.writes().getFirst().table()).thenCompose(_ -> {

@@ -10,6 +10,7 @@ import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.EndedRuns;
 import io.freshet.plan.Property.UnfinishedRun;
 import io.freshet.plan.SinkDef;
 import java.util.List;
@@ -25,6 +26,7 @@ final class EndedSinks {
     private final Catalog before;
     private final Catalog own;
     private final List<CatalogChange> changes;
+    private final DroppedNames named;
     private final boolean isRecorded = ClusterVersion.spoken() >= UnfinishedRun.SINCE_VERSION;
 
     /**
@@ -32,12 +34,13 @@ final class EndedSinks {
      *
      * @param own the catalog as the transaction sees it
      */
-    EndedSinks(Cluster cluster, Catalog own, List<CatalogChange> changes, Consumer<SqlError> warnings) {
+    EndedSinks(Cluster cluster, Catalog own, Transaction committing, Consumer<SqlError> warnings) {
         this.cluster = cluster;
         this.warnings = warnings;
         this.before = cluster.catalog();
         this.own = own;
-        this.changes = changes;
+        this.changes = committing.catalogChanges();
+        this.named = committing.droppedNames();
     }
 
     /** Called after the commit. No cancel ends the wait, since the client would take that for success. */
@@ -47,18 +50,19 @@ final class EndedSinks {
                 .flatMap(change -> change.endedSink().stream())
                 .filter(sink -> own.sink(sink).stream().allMatch(SinkDef::isStopped))
                 .collect(Collectors.toSet());
-        if (ended.isEmpty()) {
+        if (ended.isEmpty() && named.isEmpty()) {
             return Futures.done();
         }
         UnfinishedRuns unfinished = cluster.sinkAdmin().endings().unfinished();
         if (!isRecorded) {
-            before.sinks().stream()
-                    .filter(run -> ended.contains(run.id()) && !run.isStopped() && !run.isIn(cluster.catalog()))
-                    .forEach(unfinished::remember);
+            unfinished.remember(new EndedRuns(before, cluster.catalog()));
         }
         return Futures.all(unfinished
-                        .all()
-                        .filter(run -> ended.contains(run.id()))
+                        .records()
+                        .filter(each -> ended.contains(each.run().id())
+                                || each.dropped().stream().anyMatch(named::mayMean))
+                        .map(UnfinishedRun::run)
+                        .distinct()
                         .map(this::awaitEnd)
                         .toList())
                 .thenApply(_ -> Done.DONE);
@@ -81,7 +85,7 @@ final class EndedSinks {
                                     SqlState.STATEMENT_COMPLETION_UNKNOWN,
                                     ended + "its last commit may yet reach its target",
                                     "The target could not be told, and is not known to have answered every commit."
-                                            + " Stop or drop the sink again until that succeeds, or give the target a new sink that can log in.")
+                                            + " Repeat the statement, with IF EXISTS for a drop, until it succeeds, or give the target a new sink that can log in.")
                             .toException();
             }
             return Done.DONE;

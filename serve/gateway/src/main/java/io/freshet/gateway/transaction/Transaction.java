@@ -48,6 +48,7 @@ public final class Transaction implements ReadScope {
     private final SourceWork sources;
     private final ContestedReads contested;
     private final Enforcement enforcement = new Enforcement();
+    private final DroppedNames droppedNames = new DroppedNames();
     private final long nowMicros;
     final long begunNanos;
 
@@ -458,6 +459,10 @@ public final class Transaction implements ReadScope {
 
     boolean mayChangeAnything() {
         return sources.target() != null || definitions != null;
+    }
+
+    public DroppedNames droppedNames() {
+        return droppedNames;
     }
 
     public Enforcement enforcement() {

@@ -177,8 +177,10 @@ public final class Transactions {
         if (committing == null) {
             return Futures.done();
         }
-        return Futures.attempt(
-                        () -> committing.mayChangeAnything() ? commitChanges(job, committing) : committing.commit(job))
+        return Futures.attempt(() -> committing.mayChangeAnything()
+                                || !committing.droppedNames().isEmpty()
+                        ? commitChanges(job, committing)
+                        : committing.commit(job))
                 .whenComplete((_, failure) -> {
                     if (failure == null || !committing.sources().queue().statementFailed()) {
                         end(failure == null);
@@ -188,8 +190,11 @@ public final class Transactions {
 
     private CompletableFuture<Done> commitChanges(Job job, Transaction committing) {
         return committing.awaitCatalog(job).thenCompose(catalog -> {
-            EndedSinks ended = new EndedSinks(cluster, catalog, committing.catalogChanges(), this::warn);
-            return guard.pass(job, () -> committing.commit(job)).thenCompose(_ -> ended.release());
+            EndedSinks ended = new EndedSinks(cluster, catalog, committing, this::warn);
+            return (committing.mayChangeAnything()
+                            ? guard.pass(job, () -> committing.commit(job))
+                            : committing.commit(job))
+                    .thenCompose(_ -> ended.release());
         });
     }
 

@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -343,16 +344,21 @@ class TableIntegrityTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "DROP k, ADD k bigint DEFAULT 3, ADD UNIQUE (k, own)",
-        "DROP k, ADD k bigint DEFAULT 3; UPDATE %s SET k = right(v, 1)::int WHERE own IS NULL",
-        "DROP k, ADD k bigserial PRIMARY KEY",
-        "ALTER k TYPE bigint USING abs(k)"})
+    @ValueSource(
+            strings = {
+                "DROP k, ADD k bigint DEFAULT 3, ADD UNIQUE (k, own)",
+                "DROP k, ADD k bigint DEFAULT 3; UPDATE %s SET k = right(v, 1)::int WHERE own IS NULL",
+                "DROP k, ADD k bigserial PRIMARY KEY",
+                "ALTER k TYPE bigint USING abs(k)"
+            })
     void keepsARowToWhichAChangeOfTheKeysColumnGivesAWrittenKey(String change) throws Exception {
         String name = "given_" + change.length();
         target("CREATE TABLE " + name + " (k int, v text, own text)");
         createSink(name, 3);
-        trial.sql("DROP SINK " + name, "DELETE FROM orders." + name + " WHERE k = 3", "REFRESH MATERIALIZED VIEW " + name);
+        trial.sql(
+                "DROP SINK " + name,
+                "DELETE FROM orders." + name + " WHERE k = 3",
+                "REFRESH MATERIALIZED VIEW " + name);
         target(
                 "DELETE FROM %1$s WHERE k = 3; INSERT INTO %1$s VALUES (-3, 'precious', 'mine')".formatted(name),
                 "ALTER TABLE " + name + " " + change.formatted(name));
@@ -364,11 +370,13 @@ class TableIntegrityTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "ALTER TABLE %1$s ADD n bigint; UPDATE %1$s SET n = k; ALTER TABLE %1$s DROP k; ALTER TABLE %1$s RENAME n TO k",
-        "ALTER TABLE %1$s ALTER k TYPE numeric(9, 2)",
-        "ALTER TABLE %1$s ALTER k TYPE bigint, DROP v, ADD v text",
-        "CREATE TABLE dumped AS TABLE %1$s; DROP TABLE %1$s; ALTER TABLE dumped RENAME TO %1$s"})
+    @ValueSource(
+            strings = {
+                "ALTER TABLE %1$s ADD n bigint; UPDATE %1$s SET n = k; ALTER TABLE %1$s DROP k; ALTER TABLE %1$s RENAME n TO k",
+                "ALTER TABLE %1$s ALTER k TYPE numeric(9, 2)",
+                "ALTER TABLE %1$s ALTER k TYPE bigint, DROP v, ADD v text",
+                "CREATE TABLE dumped AS TABLE %1$s; DROP TABLE %1$s; ALTER TABLE dumped RENAME TO %1$s"
+            })
     void knowsItsRowsInAnotherColumnThatHasTheirKeys(String change) throws Exception {
         String name = "carried_" + change.length();
         createSink(name, 3);
@@ -447,6 +455,51 @@ class TableIntegrityTest {
         trial.sql("ALTER SINK mirrored STOP", "DROP SINK IF EXISTS echoed");
     }
 
+    @Test
+    void noRepetitionOfADropSucceedsWhileACommitIsUnanswered() throws Exception {
+        target("""
+                CREATE ROLE former LOGIN PASSWORD 'p'; CREATE ROLE latter LOGIN PASSWORD 'p'; CREATE SCHEMA doubt;
+                CREATE TABLE doubt.passed (k int PRIMARY KEY, v text); GRANT ALL ON doubt.passed TO former, latter;
+                GRANT ALL ON SCHEMA doubt TO former, latter; ALTER ROLE former SET synchronous_commit = on;
+                ALTER ROLE latter SET synchronous_commit = local; ALTER ROLE CURRENT_USER SET synchronous_commit = local""");
+        BinaryOperator<String> sinkAs = (role, name) ->
+                sink(name).replaceFirst("//.*@", "//" + role + ":p@").replace("table '", "table 'doubt.");
+        trial.createView("doubted", 1);
+        trial.sql("CREATE VIEW beneath AS TABLE orders.doubted");
+        for (String name : List.of("cascaded", "renewed", "passed")) {
+            trial.sql(
+                    "CREATE MATERIALIZED VIEW %s AS SELECT k, v FROM %s WHERE k > 1"
+                            .formatted(name, name.equals("cascaded") ? "beneath" : "doubted"),
+                    sinkAs.apply("former", name));
+        }
+        server.await("(SELECT count(frontier) = 3 FROM doubt.freshet_progress)");
+        List<String> drops = List.of(
+                "DROP VIEW IF EXISTS beneath CASCADE", "DROP SINK IF EXISTS renewed", "DROP SINK IF EXISTS passed");
+        target("ALTER SYSTEM SET synchronous_standby_names = 'absent'", "SELECT pg_reload_conf(), pg_sleep(1)");
+        try {
+            trial.sql("INSERT INTO orders.doubted VALUES (2, 2, 'late')");
+            server.await(
+                    "(SELECT count(*) = 3 FROM pg_stat_activity WHERE usename = 'former' AND wait_event = 'SyncRep')");
+            target("ALTER ROLE former NOLOGIN");
+            List<CompletableFuture<Void>> first =
+                    drops.stream().map(TableIntegrityTest::assertInDoubt).toList();
+            eventually(() ->
+                    assertThat(trial.sql("SELECT name FROM freshet.sinks")).isEmpty());
+            trial.sql(
+                    sinkAs.apply("former", "renewed") + " STOPPED",
+                    "DELETE FROM orders.doubted WHERE k = 2",
+                    "REFRESH MATERIALIZED VIEW passed",
+                    sinkAs.apply("latter", "passed").replace("SINK passed", "SINK successor"));
+            drops.stream().map(TableIntegrityTest::assertInDoubt).toList().forEach(CompletableFuture::join);
+            first.forEach(CompletableFuture::join);
+        } finally {
+            target("ALTER SYSTEM RESET synchronous_standby_names", "SELECT pg_reload_conf()");
+        }
+        trial.sql(drops.getLast());
+        target("ALTER ROLE former LOGIN");
+        trial.sql(drops.toArray(String[]::new));
+    }
+
     private static CompletableFuture<Void> assertInDoubt(String ending) {
         return CompletableFuture.runAsync(
                 () -> trial.assertRefused("40003", "may yet reach its target", ending), Thread.ofVirtual()::start);
@@ -461,6 +514,23 @@ class TableIntegrityTest {
                 GRANT SELECT, INSERT, UPDATE ON ALL TABLES IN SCHEMA public TO heir""");
         trial.sql(sink("handed").replaceFirst("//.*@", "//heir:p@"));
         awaitEqual("handed");
+    }
+
+    @Test
+    void needsNoRightToEndSessions() throws Exception {
+        target(
+                "CREATE ROLE meek LOGIN PASSWORD 'p'; CREATE SCHEMA AUTHORIZATION meek",
+                "REVOKE EXECUTE ON FUNCTION pg_terminate_backend FROM PUBLIC");
+        try {
+            trial.createView("meek", 1);
+            trial.sql(sink("meek").replaceFirst("//.*@", "//meek:p@"));
+            trial.awaitEqual("meek", () -> rowsOf("meek.meek"));
+            trial.sql("DROP SINK meek");
+            assertThat(target("SELECT token FROM meek.freshet_progress"))
+                    .containsExactly(Long.toString(Long.MAX_VALUE));
+        } finally {
+            target("GRANT EXECUTE ON FUNCTION pg_terminate_backend TO PUBLIC");
+        }
     }
 
     @Test
