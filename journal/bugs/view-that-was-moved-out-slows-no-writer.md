@@ -20,6 +20,8 @@ It mends the first case. In the second both promises fail: the view is never lev
 **Fix.** Such a view slows writers like any other, with two differences. Its rate must have been measured first, and be at least a twentieth of theirs.
 
 **What is left.** A view that is slower still is left behind: `promise/runaway-view-slows-no-writer.py`, which is open. For it P93 and P84 contradict each other.
+A view that gets through `c` rows a second is level only if its tables get no more than `c`. Its neighbours read the same tables, so they too get only `c`, and a costly enough query brings that as near to nothing as it likes.
+No choice of a rate keeps both. More workers raise `c` only by their number, and failing the view or skipping its rows does not make it level.
 
 **Test.** `PaceTest.aViewThatWasMovedOutSlowsWritersUnlessItIsHopeless`.
 
