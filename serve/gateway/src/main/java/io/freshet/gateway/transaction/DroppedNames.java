@@ -18,7 +18,7 @@ public final class DroppedNames {
 
     DroppedNames() {}
 
-    /** @param user the name of the role that runs it */
+    /** Notes a statement that the role of this name runs. */
     public void note(Statement statement, String user) {
         switch (statement) {
             case ObjectStatement.Drop drop ->
