@@ -23,6 +23,10 @@ It mends the first case. In the second both promises fail: the view is never lev
 A view that gets through `c` rows a second is level only if its tables get no more than `c`. Its neighbours read the same tables, so they too get only `c`, and a costly enough query brings that as near to nothing as it likes.
 No choice of a rate keeps both. More workers raise `c` only by their number, and failing the view or skipping its rows does not make it level.
 
+**It showed again**, once, at `0629393c` on an overloaded machine, so this script is open too. The writer kept 99% of its rate, and the view was 31 s behind and not called overrun.
+By reading: the lag of the fill after the move is excused, `Overrun` judges only when a step ends, and each step then takes the whole backlog. `Pace` needs one more step to measure by.
+Judging within a step must tell many commits from one big one, which P93 exempts. That was not tried.
+
 **Test.** `PaceTest.aViewThatWasMovedOutSlowsWritersUnlessItIsHopeless`.
 
 **Cost.** Writers that 0.4.0 left alone can now be slowed to a fortieth of their rate.
