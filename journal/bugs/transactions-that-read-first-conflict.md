@@ -77,3 +77,27 @@ The last can't be checked, since a step that is run again returns nothing, and t
 **Tests.** `MixedReadsSimulationTest.aLimitsErrorHoldsForAsLongAsItsRowDoes`. `StatementsTest.aTransactionGoesOnFromBeforeAStatementThatWasTooBig` shows that it brings no conflict by itself.
 
 **Cost.** A block that goes on after such an error runs the failed statement again, however long it took.
+
+## An error that is later than a view
+
+Script: `wrong/repeatable-block-gets-an-error-from-a-row-later-than-its-view`. Found by a model testing the core. 0.4.0 has it too.
+
+**How it showed.** A block read a divisor of 5 from a view, and then got `22012` from the table's later 0. The other order did the same.
+
+**Cause.** A view's error was not held to one state. A primary's was, but the proof began with one more request to that primary, which only repeated the error.
+
+**Fix.** Both are checked like answers, and the error itself stands for that request. A failed read now also fixes the block's moment, and counts among its reads at replicas.
+
+**Test.** `MixedReadsSimulationTest.soMustOneOfAViewOrOfItsTable`. **Cost.** Such an error comes one check later.
+
+## A write that got a query's error
+
+Script: `promise/write-gets-the-error-of-a-query-that-was-rolled-back`. Found by the same model.
+
+**Cause.** Before the first write, the primary repeats what was read at replicas. A scan that had failed did so again, and its error became the write's.
+
+**Fix.** Such a scan is compared without the conditions that can fail.
+
+**Rejected.** Forgetting it at the rollback, since the client has learnt something from the error. Accepting the same error on both sides: a query may have been given rows, and never have come to the bad one.
+
+**Test.** `MixedReadsSimulationTest.aJoinThatFailedStopsALaterWriteOnlyIfItsRowHasChanged`. **Cost.** That write conflicts with a change of any row that the other conditions pass.

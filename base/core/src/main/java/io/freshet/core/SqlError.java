@@ -24,6 +24,13 @@ public record SqlError(
         return (state.code() + message).getBytes(UTF_8);
     }
 
+    /** Whether a row's value may have caused it. Functions give errors of many classes, so only those that are known not to are left out. */
+    public boolean mayComeFromARow() {
+        return state != SqlState.UNDEFINED_TABLE
+                && state != SqlState.UNDEFINED_COLUMN
+                && !state.code().matches("(08|40|53|57|58|72|XX)...");
+    }
+
     public SqlException toException() {
         return new SqlException(this);
     }

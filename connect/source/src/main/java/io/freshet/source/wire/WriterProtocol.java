@@ -18,7 +18,6 @@ import io.freshet.source.TransactionResult;
 import io.freshet.source.Weights;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Between a writer and the primary. A session lasts for one leadership at most. */
@@ -34,8 +33,6 @@ public final class WriterProtocol {
     /** Nobody waits for a transaction whose writer has been silent for this long, as a paused one is. */
     public static final Duration LONGEST_SILENCE = Duration.ofMillis(500);
 
-    private static final Set<String> CIRCUMSTANTIAL_CLASSES =
-            Set.of("08", "25", "40", "53", "55", "57", "58", "72", "XX");
     private static final String RETURNS_TOO_MUCH = "the statement returns more than the limit of ";
 
     private WriterProtocol() {}
@@ -233,10 +230,7 @@ public final class WriterProtocol {
 
     /** Whether a step's error tells of the rows, so that it comes again for as long as they stay. Others tell of the request, the nodes or DDL. */
     public static boolean isAnAnswer(SqlError error) {
-        return !CIRCUMSTANTIAL_CLASSES.contains(error.state().code().substring(0, 2))
-                && error.state() != SqlState.UNDEFINED_TABLE
-                && error.state() != SqlState.UNDEFINED_COLUMN
-                && !error.message().startsWith(RETURNS_TOO_MUCH);
+        return error.mayComeFromARow() && !error.message().startsWith(RETURNS_TOO_MUCH);
     }
 
     /** A hash of an error's SQLSTATE, which is what a program acts on. */

@@ -143,11 +143,8 @@ public final class Futures {
         return all;
     }
 
-    /** Whether a row's value may have caused it. Functions give errors of many classes, so only those that are known not to are left out. */
+    /** See {@link SqlError#mayComeFromARow}. */
     public static boolean isDataError(Throwable failure) {
-        return cause(failure) instanceof SqlException error
-                && error.state() != SqlState.UNDEFINED_TABLE
-                && error.state() != SqlState.UNDEFINED_COLUMN
-                && !error.state().code().matches("(08|40|53|57|58|72|XX)...");
+        return cause(failure) instanceof SqlException error && error.error().mayComeFromARow();
     }
 }

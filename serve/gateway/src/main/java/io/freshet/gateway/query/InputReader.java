@@ -67,6 +67,9 @@ final class InputReader {
     /** Where the replicas answer in place of that primary, if they do. */
     private @Nullable Long pastPosition;
 
+    /** Whether the last read at that primary has failed, before any other input was opened. */
+    private boolean failedAtPrimary;
+
     private InputSizes sizes = InputSizes.UNKNOWN;
 
     private List<Premise> names = List.of();
@@ -185,9 +188,7 @@ final class InputReader {
     /** An error that a row has caused is an answer too. */
     private CompletableFuture<List<Answer>> requireOneStateOfError(Throwable failure) {
         CompletableFuture<List<Answer>> failed = CompletableFuture.failedFuture(failure);
-        return primary != null && Futures.isDataError(failure)
-                ? requireOneState(List.of()).thenCompose(_ -> failed)
-                : failed;
+        return Futures.isDataError(failure) ? requireOneState(List.of()).thenCompose(_ -> failed) : failed;
     }
 
     private CompletableFuture<List<Answer>> read(long enough) {
@@ -330,9 +331,10 @@ final class InputReader {
                     return (present == null
                                     ? openAll(fromPrimary, at)
                                     : agreeing(present, at.moment().frontier(), () -> openAll(fromPrimary, at)))
-                            .thenApply(answers -> {
-                                noteReplicaReads(at.moment());
-                                return answers;
+                            .whenComplete((_, failure) -> {
+                                if (failure == null || Futures.isDataError(failure)) {
+                                    noteReplicaReads(at.moment());
+                                }
                             });
                 }));
         return shared != null ? opened : Futures.andFinally(opened, snapshot::close);
@@ -410,13 +412,17 @@ final class InputReader {
         if (mixed == null) {
             return Futures.done();
         }
+        if (failedAtPrimary) {
+            tables.stream().filter(this::isReadAtPrimary).forEach(table -> mixed.add(readOf(table), true));
+            return mixed.check(job, scope, primary, true, snapshot.pinned());
+        }
         if (!views.isEmpty()) {
             mixed.addUnrepeatable();
         }
         // A statement with several kinds of input has shown that they all held at the moment.
         boolean isAtPresent = views.isEmpty() && tables.stream().allMatch(this::isReadAtPrimary);
         tables.forEach(table -> mixed.add(readOf(table), isAtPresent));
-        return mixed.check(job, scope, isAtPresent ? primary : null, snapshot.pinned());
+        return mixed.check(job, scope, isAtPresent ? primary : null, false, snapshot.pinned());
     }
 
     /** The catalog is no older than the moment, so it knows of each copy of a PostgreSQL table that had ended by then. */
@@ -461,6 +467,7 @@ final class InputReader {
         String source = primary;
         return cluster.reach(job, source, scope.minFrontier())
                 .thenCompose(_ -> reader.read(job, source, reads))
+                .whenComplete((_, failure) -> failedAtPrimary = failure != null && Futures.isDataError(failure))
                 .thenApply(results -> {
                     Map<Input, List<RowBatch>> rows = new HashMap<>();
                     for (int i = 0; i < own.size(); i++) {

@@ -94,9 +94,12 @@ public final class MixedReads implements AutoCloseable {
      * Fails with 40001 unless all answers so far fit one state.
      *
      * @param vouched the source whose primary has just answered, if that is all that the statement read
+     * @param wasError whether that answer was an error
      * @param at the transaction's moment, if it has one
      */
-    CompletableFuture<Done> check(Job job, ReadScope scope, @Nullable String vouched, Snapshot.@Nullable Pinned at) {
+    CompletableFuture<Done> check(
+            Job job, ReadScope scope, @Nullable String vouched, boolean wasError, Snapshot.@Nullable Pinned at) {
+        String failed = wasError ? vouched : null;
         if (unproven.isEmpty() && unlisted.isEmpty()) {
             return Futures.done();
         }
@@ -104,7 +107,7 @@ public final class MixedReads implements AutoCloseable {
             // Answers that were too many to list came before the moment, so it must do that they hold after it too.
             List<String> doubtful =
                     latest.keySet().stream().filter(unlisted::contains).toList();
-            return proveAtMoment(job, scope, at)
+            return proveAtMoment(job, scope, failed, at)
                     .thenCompose(_ -> Futures.inTurn(doubtful, source -> requireStill(job, scope, source, vouched)));
         }
         List<String> sources = List.copyOf(latest.keySet());
@@ -112,7 +115,7 @@ public final class MixedReads implements AutoCloseable {
             return Futures.inTurn(sources, source -> requireStill(job, scope, source, vouched));
         }
         // This proof comes first because the other gives the primaries more to watch. A cancel fails both.
-        return proveAtMoment(job, scope, at)
+        return proveAtMoment(job, scope, failed, at)
                 .exceptionallyCompose(
                         _ -> Futures.inTurn(sources, source -> requireStill(job, scope, source, vouched)));
     }
@@ -126,11 +129,14 @@ public final class MixedReads implements AutoCloseable {
                 : PrimaryAtMoment.vouch(job, scope, Check.notNull(latest.get(source), "a read"));
     }
 
-    private CompletableFuture<Done> proveAtMoment(Job job, ReadScope scope, Snapshot.Pinned at) {
-        return Futures.inTurn(List.copyOf(unproven.keySet()), source -> proveAtMoment(job, scope, source, at));
+    private CompletableFuture<Done> proveAtMoment(
+            Job job, ReadScope scope, @Nullable String failed, Snapshot.Pinned at) {
+        return Futures.inTurn(
+                List.copyOf(unproven.keySet()), source -> proveAtMoment(job, scope, source, source.equals(failed), at));
     }
 
-    private CompletableFuture<Done> proveAtMoment(Job job, ReadScope scope, String source, Snapshot.Pinned at) {
+    private CompletableFuture<Done> proveAtMoment(
+            Job job, ReadScope scope, String source, boolean hasJustFailed, Snapshot.Pinned at) {
         List<TableRead> reads = List.copyOf(unproven.getOrDefault(source, Set.of()));
         if (!at.moment().frontier().has(source)) {
             scope.noteAbsent(source);
@@ -139,8 +145,10 @@ public final class MixedReads implements AutoCloseable {
                     "this transaction's moment lacks source \"" + source + "\", which did not answer");
         }
         reads.forEach(read -> at.requireSameNames(read.input(), cluster.catalog()));
-        return new PrimaryAtMoment(cluster, job, scope)
-                .check(reads, Basis.only(at.moment().frontier().position(source)))
+        PrimaryAtMoment proof = new PrimaryAtMoment(cluster, job, scope);
+        long position = at.moment().frontier().position(source);
+        // An error vouches for the earlier answers too, and any further request would only repeat it.
+        return (hasJustFailed ? proof.requireUnchangedSince(reads, position) : proof.check(reads, Basis.only(position)))
                 .thenApply(done -> {
                     forget(source);
                     return done;

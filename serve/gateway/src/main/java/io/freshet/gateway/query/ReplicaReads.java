@@ -67,7 +67,7 @@ public final class ReplicaReads implements AutoCloseable {
     /**
      * Fails with 40001 unless every read of the source still holds.
      *
-     * @param primary runs operations there, as part of the transaction
+     * @param primary runs operations there, as part of the transaction, which goes on after a data error
      */
     public CompletableFuture<Done> check(
             Job job, String source, Function<List<Operation>, CompletableFuture<List<Effect>>> primary) {
@@ -80,16 +80,31 @@ public final class ReplicaReads implements AutoCloseable {
                 return Futures.stop();
             }
             ReplicaScan scan = left.next();
-            return primary.apply(List.of(new TableRead(scan.input(), scan.bindings()).digesting()))
-                    .thenCompose(effects -> digestAtReplica(job, scan).thenApply(then -> {
-                        if (then != effects.getFirst().count()) {
-                            throw conflict("table "
-                                    + scan.input().scan().table().qualifiedName() + " has changed since it was read");
-                        }
+            TableRead read = new TableRead(scan.input(), scan.bindings());
+            // Its query may have failed on the same row and been rolled back, or never have come to that row.
+            return requireSame(job, read, scan.position(), primary)
+                    .exceptionallyCompose(failure -> Futures.isDataError(failure)
+                            ? requireSame(job, read.unfailing(), scan.position(), primary)
+                            : CompletableFuture.failedFuture(failure))
+                    .thenApply(_ -> {
                         uncheckedOf(source).remove(scan);
                         return true;
-                    }));
+                    });
         });
+    }
+
+    private CompletableFuture<Done> requireSame(
+            Job job,
+            TableRead read,
+            long position,
+            Function<List<Operation>, CompletableFuture<List<Effect>>> primary) {
+        return primary.apply(List.of(read.digesting()))
+                .thenCompose(effects -> digestAtReplica(job, read.at(position)).thenApply(then -> {
+                    if (then != effects.getFirst().count()) {
+                        throw conflict("table " + read.table().qualifiedName() + " has changed since it was read");
+                    }
+                    return Done.DONE;
+                }));
     }
 
     /** The rows are read again, since most transactions never write, and a query may stop before the last row. */

@@ -114,7 +114,7 @@ public final class Snapshot implements AutoCloseable {
     }
 
     /**
-     * Runs reads of these sources at the moment. Until a read has succeeded nobody has seen the moment, so a later one
+     * Runs reads of these sources at the moment. Until a read has been answered nobody has seen the moment, so a later one
      * is taken if it is behind the scope's least frontier, or if a view was still filling at it.
      *
      * @param mayTryAnother asked after each conflict of the reads
@@ -145,7 +145,10 @@ public final class Snapshot implements AutoCloseable {
                             ? reads.apply(at)
                             : CompletableFuture.failedFuture(
                                     conflict("this transaction's moment is before freshet.min_frontier"));
-                    return Futures.andFinally(result, () -> used |= !result.isCompletedExceptionally())
+                    return Futures.andFinally(
+                                    result,
+                                    () -> used |= !result.isCompletedExceptionally()
+                                            || Futures.isDataError(result.exceptionNow()))
                             .exceptionallyCompose(failure -> {
                                 if (used
                                         || lateMoments >= MOST_LATE_MOMENTS

@@ -1,10 +1,13 @@
 package io.freshet.gateway.query;
 
+import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.plan.TableDef;
+import io.freshet.plan.read.Conditions;
 import io.freshet.source.Operation;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -18,6 +21,16 @@ record TableRead(Input.Table input, Bindings bindings) {
 
     TableDef table() {
         return input.scan().table();
+    }
+
+    /** A read of all that this one depends on, which can't fail on a row. */
+    TableRead unfailing() {
+        BitSet columns = new BitSet();
+        Arrays.stream(input.columns()).forEach(columns::set);
+        Expr where = Exprs.and(Exprs.conjuncts(input.scan().where()).stream()
+                .filter(part -> !Conditions.canFail(part))
+                .toList());
+        return new TableRead(Input.Table.of(table(), columns, where, Evaluator.compile(where)), bindings);
     }
 
     ReplicaScan at(long position) {

@@ -247,7 +247,19 @@ public final class SourceWork {
     CompletableFuture<Done> checkReplicaReads(Job job, String source) {
         return replicaReads == null
                 ? Futures.done()
-                : replicaReads.check(job, source, reads -> execute(job, source, reads));
+                : replicaReads.check(job, source, reads -> tryReads(job, source, reads));
+    }
+
+    /** Leaves the source's part able to go on if a row fails these. */
+    private CompletableFuture<List<Effect>> tryReads(Job job, String source, List<Operation> reads) {
+        requireCurrent(source);
+        io.freshet.source.Transaction part = transaction(source);
+        long before = part.mark();
+        return execute(job, source, reads).whenComplete((_, failure) -> {
+            if (failure != null && Futures.isDataError(failure)) {
+                var _ = part.rollBackTo(before);
+            }
+        });
     }
 
     /** Runs what DDL needs of each source, after all that was read there. It commits with the transaction's writes. */

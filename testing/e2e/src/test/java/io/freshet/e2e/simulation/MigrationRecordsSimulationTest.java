@@ -132,10 +132,16 @@ class MigrationRecordsSimulationTest {
         assertThat(succeed(two, COUNTS)).isEqualTo("1 1 1");
     }
 
-    @Test
-    void aNewViewHasAllOfAMigrationThatItsSourceWasNeverToldOf() {
+    /** A big migration's new tables get their rows before the older ones do. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "; CREATE TABLE a.bulk (n int PRIMARY KEY); INSERT INTO a.bulk SELECT generate_series(1, 3000)"
+            })
+    void aNewViewHasAllOfAMigrationThatItsSourceWasNeverToldOf(String more) {
         start(1);
-        strand(MOVE);
+        strand(MOVE + more);
         commitUnheard();
         succeed(two, "CREATE MATERIALIZED VIEW whole AS SELECT saved.n + total.n FROM a.saved, a.total");
         sim.network().heal();

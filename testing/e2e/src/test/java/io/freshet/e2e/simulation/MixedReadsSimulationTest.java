@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A block reads a table alone, which its primary answers, and in a join, which its replicas answer at the block's moment. */
@@ -205,6 +206,39 @@ class MixedReadsSimulationTest {
         assertThat(block.run(divide).state()).isEqualTo("22012");
         change(BUMP + 1);
         conflict("ROLLBACK TO s; " + divide);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        TABLE shown                                 | a.kept
+        TABLE a.kept                                | shown
+        TABLE a.kept                                | shown, b.one
+        TABLE shown; INSERT INTO a.notes VALUES (1) | a.kept
+        TABLE shown; INSERT INTO a.notes VALUES (1) | a.kept, ones
+        SELECT v FROM a.kept, b.one                 | a.kept
+        """)
+    void soMustOneOfAViewOrOfItsTable(String first, String from) {
+        change(BUMP + 1);
+        change("CREATE MATERIALIZED VIEW shown AS TABLE a.kept");
+        change("TABLE shown");
+        succeed(first + "; SAVEPOINT s");
+        String divide = "SELECT FROM " + from + " WHERE id = %d AND 1 / v = 1";
+        assertThat(block.run(divide.formatted(2)).state()).isEqualTo("22012");
+        succeed("ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; " + first);
+        change("UPDATE a.kept SET v = 0");
+        conflict(divide.formatted(1));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"READ COMMITTED, 2", "READ COMMITTED, 1", "SERIALIZABLE, 2", "SERIALIZABLE, 1"})
+    void aJoinThatFailedStopsALaterWriteOnlyIfItsRowHasChanged(String level, int changed) {
+        succeed("SET TRANSACTION ISOLATION LEVEL " + level + "; SAVEPOINT s");
+        assertThat(block.run("SELECT FROM (SELECT id FROM a.kept WHERE id = 1 AND 1 / v = 1) k, b.one")
+                        .state())
+                .isEqualTo("22012");
+        change(BUMP + changed);
+
+        assertThat(block.run("ROLLBACK TO s; " + BUMP + "1; COMMIT").state()).isEqualTo(changed == 1 ? "40001" : null);
     }
 
     @Test
