@@ -38,10 +38,13 @@ A wider run of 1,200 then found `GROUP BY`, and a `LEFT JOIN LATERAL` with its o
 None for queries without such calls. A limit below another needs a second window, and all its candidates go through the joins above it.
 These are from a busy machine, with 100,000 free jobs and 62 MB for a query, three runs each:
 
-| | before | after |
-| --- | --- | --- |
-| `LIMIT 1` | 10 to 11 s | 13 to 17 s |
-| `LIMIT 2` below `LIMIT 200` | 13 to 16 s | over 30 s |
-| The same, with a join in between | 12 to 13 s | `54000`, out of memory |
+| | before | first version | now |
+| --- | --- | --- | --- |
+| `LIMIT 1` | 10 to 11 s | 13 to 17 s | not timed |
+| `LIMIT 2` below `LIMIT 200` | 13 to 16 s | over 30 s | 8 to 11 s |
+| The same, with a join by key in between | 12 to 13 s, in two runs | `54000`, out of memory | 8 to 11 s |
 
+`MostRows` made that difference: it finds a statement's limit that can cut no row. Where the outer limit can, the first version's cost stays. The runs did not alternate, so only the big differences mean anything.
+
+A row now takes its lock before some correlated subqueries are computed for it, and keeps it if they drop the row. PostgreSQL orders such conditions by their cost, and so took one lock fewer in one query of the last 1,200.
 Freshet may take fewer locks than PostgreSQL, on rows that it doesn't give.

@@ -24,9 +24,17 @@ final class Hoisting {
 
     /** A statement's plan, of which it gives only these rows. */
     static Plan limited(Plan plan, List<SortKey> order, Expr offset, Expr limit) {
-        return limit instanceof Expr.Literal none && none.value().isNull()
+        return limit instanceof Expr.Literal most
+                        && (most.value().isNull()
+                                || isCutBelow(plan, most.value().word()))
                 ? readToItsEnd(plan, false)
                 : Turns.of(of(plan), List.of(), order).first(offset, limit);
+    }
+
+    /** Whether a limit over its calls leaves at most so many rows anyway. One limit takes far less memory than two. */
+    private static boolean isCutBelow(Plan plan, long rows) {
+        return rows >= Math.max(1, MostRows.of(plan))
+                && plan.find(Plan.TopK.class).stream().anyMatch(Hoisting::acts);
     }
 
     private static Plan readToItsEnd(Plan plan, boolean belowLimit) {

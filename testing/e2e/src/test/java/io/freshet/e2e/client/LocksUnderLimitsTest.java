@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -176,6 +177,15 @@ class LocksUnderLimitsTest {
             })
     void aLockThatCannotFollowItsLimitIsRefused(String form) {
         assertThat(ours.worker.error(spelled(form.replace("@", "SELECT id FROM orders.queued WHERE try(id)"))))
+                .isEqualTo("0A000");
+    }
+
+    @Test
+    void aLimitThatCannotCutAnyRowRefusesNothing() throws SQLException {
+        String query = "SELECT lag(0) OVER () FROM orders.queued q JOIN (%s LIMIT 2) c ON q.id = c.id LIMIT 2"
+                .formatted(CLAIMS.getFirst());
+        assertThat(ours.claim(query)).isEqualTo(theirs.claim(query));
+        assertThat(ours.worker.error(spelled(query.replace("q.id =", "q.id >"))))
                 .isEqualTo("0A000");
     }
 }
