@@ -39,7 +39,7 @@ final class Following implements AutoCloseable {
     PostgresServer primary;
 
     private Supplier<TestCluster> follower = Following::freshet;
-    private long excusedChanges;
+    private long seenChanges;
 
     Following(String name, PostgresCluster servers) {
         this.name = name;
@@ -180,22 +180,28 @@ final class Following implements AutoCloseable {
     }
 
     /**
-     * A column of this source's row in {@code freshet.sources}, from the first word of a leader that the gateway hears. A busy machine
-     * may elect another at any time, so each election excuses one spell of "capture is starting".
+     * A column of this source's row in {@code freshet.sources}, as it is first read. But a busy machine may elect another leader at any
+     * time. So if there is no word from a leader that has started, and there was an election since the last call, its first word counts.
      */
     String status(String column) {
-        String query =
-                "SELECT waiting_for IS NOT DISTINCT FROM '%s', %s FROM freshet.sources WHERE name = '%s' AND slot_bytes IS NOT NULL"
-                        .formatted(SourceStatus.STARTING.trouble(), column, name);
-        List<String> said = new ArrayList<>();
-        TestCluster.await(
-                name + " has a status",
-                () -> said.addAll(run(follower.get(), query))
-                        && (said.getLast().startsWith("f|") || changesOfLeader() <= excusedChanges));
-        if (said.size() > 1) {
-            excusedChanges++;
+        String columns = "slot_bytes IS NOT NULL AND waiting_for IS DISTINCT FROM '%s', %s"
+                .formatted(SourceStatus.STARTING.trouble(), column);
+        long changes = changesOfLeader();
+        List<String> said = new ArrayList<>(List.of(readStatus(columns)));
+        if (said.getFirst().startsWith("f|")) {
+            TestCluster.await(
+                    name + " has a status",
+                    () -> said.add(readStatus(columns)) && said.getLast().startsWith("t|"));
+            changes = changesOfLeader();
         }
-        return said.getLast().substring("f|".length());
+        String status = changes > seenChanges ? said.getLast() : said.getFirst();
+        seenChanges = changes;
+        return status.substring("t|".length());
+    }
+
+    private String readStatus(String columns) {
+        return run(follower.get(), "SELECT " + columns + " FROM freshet.sources WHERE name = '" + name + "'")
+                .getFirst();
     }
 
     /** How many elections this source's capture nodes have had since their first, by their logs. */
@@ -209,7 +215,7 @@ final class Following implements AutoCloseable {
     void awaitStatus(String column, String words) {
         TestCluster.await(
                 name + " has " + words + " as its " + column,
-                () -> status(column).contains(words));
+                () -> readStatus(column).contains(words));
     }
 
     /** How many snapshots of this source have been started, by the capture nodes' logs. One whose leader is replaced before its stream begins is started again. */

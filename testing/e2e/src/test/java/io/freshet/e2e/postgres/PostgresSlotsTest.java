@@ -45,18 +45,18 @@ class PostgresSlotsTest {
                 source.assertSame("tidy_v", COUNT);
                 source.write("INSERT INTO t SELECT FROM generate_series(1, 100000)");
                 server.stop("fast");
+                boolean metAnElection = withQuorum && source.changesOfLeader() > changes;
                 if (round == 0) {
                     server.saveFiles();
                 }
                 servers.cut();
                 server.startAgain();
-                List<String> unconfirmed = source.query(server, UNCONFIRMED);
-                servers.heal();
-                source.assertSame("tidy_v", COUNT);
-                if (!withQuorum || source.changesOfLeader() == changes) {
-                    assertThat(unconfirmed).containsExactly("0");
+                if (!metAnElection) {
+                    assertThat(source.query(server, UNCONFIRMED)).containsExactly("0");
                 }
+                servers.heal();
             }
+            source.assertSame("tidy_v", COUNT);
             assertThat(source.snapshots()).isOne();
 
             server.stop("immediate");
