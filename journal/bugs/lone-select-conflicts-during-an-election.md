@@ -10,4 +10,7 @@ Script: `promise/lone-select-conflicts-during-an-election`. Found by a model tes
 
 **Test.** `ReadsAtThePrimarySimulationTest.aLoneSelectWaitsOutAnElectionButNotAnOutage`.
 
-**Cost.** In an outage the error comes 5 s later, with another code. A PostgreSQL source that doesn't answer still gives `40001`, after its own 5 s.
+**Cost.** In an outage the error comes 5 s later, with another code.
+
+**PostgreSQL sources** were left out at first, and still gave `40001` after their own 5 s. They now get the same wait and error, so 10 s in all, as a lone write has.
+`PostgresChangesTest` and `PostgresLagTest` had each asked for that `40001`, against P19, and now ask for `57P03`.

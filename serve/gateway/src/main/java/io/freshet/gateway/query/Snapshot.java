@@ -255,9 +255,9 @@ public final class Snapshot implements AutoCloseable {
         return cluster.env().nanoTime() - waitingSinceNanos < SOURCE_PATIENCE.toNanos();
     }
 
-    /** A statement that stands alone never conflicts. It waits out an election at a built-in source, and gives 57P03 for an outage. */
+    /** A statement that stands alone never conflicts. It waits out an election, and gives 57P03 for an outage. */
     private boolean awaitsElection(String source, ReadScope scope) {
-        if (!scope.isAlone() || !cluster.env().config().sources().contains(source)) {
+        if (!scope.isAlone()) {
             return false;
         }
         absences.note(source);

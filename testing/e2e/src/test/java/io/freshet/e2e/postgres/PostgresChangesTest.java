@@ -140,7 +140,7 @@ class PostgresChangesTest {
             var told = CompletableFuture.supplyAsync(() -> source.read("TABLE silent.t"));
 
             for (int i = 0; i < 2; i++) {
-                assertThatThrownBy(() -> run("TABLE silent.t")).hasMessageContaining("40001");
+                assertThatThrownBy(() -> run("TABLE silent.t")).hasMessageContaining("57P03");
             }
             relay.heal();
 

@@ -32,7 +32,7 @@ class PostgresLagTest {
                     assertThat(run(read.toArray(String[]::new))).containsExactly(String.valueOf(++rows));
                 }
                 servers.cut();
-                assertThatThrownBy(() -> run("TABLE behind.t")).hasMessageContaining("40001");
+                assertThatThrownBy(() -> run("TABLE behind.t")).hasMessageContaining("57P03");
             } finally {
                 servers.heal();
             }
