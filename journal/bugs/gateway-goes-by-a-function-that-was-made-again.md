@@ -43,6 +43,8 @@ A gateway that has restarted finds no table behind another schema until it has r
 
 **Tests.** In `RenamingSimulationTest`, `aSearchWaitsWhileAGatewayMayEndItElsewhere` and the three after it.
 
+**A miss on the way.** At first a second try under the full name succeeded while the mark stood. It now waits too (`norBeforeItsNamesakesHave`).
+
 **Cost.** Making a namesake of a built-in table takes one more change of the catalog, which was not timed. While a gateway is cut off or paused, it commits but gives `40003` after 5 s.
 
 **Left.** A followed table's arrival counts for nothing, since no statement of Freshet's makes it. Before the raise there are no marks.

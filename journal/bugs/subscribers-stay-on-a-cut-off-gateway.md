@@ -25,4 +25,6 @@ Script: `promise/late-cursor-stays-on-a-cut-off-gateway`. Found by a model readi
 A cursor that was between two `FETCH`es missed the silence altogether. It now runs only while the client waits, which also covers a stream whose socket is full.
 **Test.** `aCursorThatWasNotFetchingGetsItsSilenceWhenItDoes`.
 
-**Open:** `promise/late-reader-stays-on-a-cut-off-gateway`. A gateway can't see when a stream's client reads. Only a longer silence or an error would reach one that is late, and both break the promise of a notice each second. Neither was built.
+**Open:** `promise/late-reader-stays-on-a-cut-off-gateway`. A gateway can't see when a stream's client reads. Only a longer silence or an error would reach one that is late, and both break the promise of a notice each second.
+A silence of 3.5 s was tried, and taken out again. The script passed with a wait of 2.68 s. But all who stay then miss three notices, and a client that takes 2 s over an event would still meet no silence.
+The script can also pass by luck, if its client happens to be waiting as the silence begins.

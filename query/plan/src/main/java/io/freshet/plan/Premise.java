@@ -52,6 +52,13 @@ public sealed interface Premise extends CatalogChange
                 .isPresent();
     }
 
+    /** See {@link Property.Contested}. */
+    default boolean isContestedIn(Catalog catalog) {
+        return this instanceof NameMeans(QualifiedName name, Long object)
+                && (catalog.properties.containsKey(Property.Contested.keyOf(name, false))
+                        || (object != null && catalog.properties.containsKey(Property.Contested.keyOf(name, true))));
+    }
+
     /** Fails with 40001 unless it holds. */
     default void require(Catalog catalog) {
         if (!holdsIn(catalog)) {

@@ -216,12 +216,30 @@ public final class Cluster {
 
     /** Waits until no gateway can show what these names meant before. It fails with 57P03 if that takes long. */
     public CompletableFuture<Done> awaitNames(Job job, List<Premise> names, NameSearch search) {
-        long start = env.nanoTime();
-        return Futures.repeat(() -> {
+        return outlast(job, () -> {
             SqlError reason = whyNotYet(search);
             for (int i = 0; reason == null && i < names.size(); i++) {
                 reason = whyNotYet(names.get(i));
             }
+            return reason;
+        });
+    }
+
+    /** The same, for what these names hide or have uncovered in any search path. */
+    public CompletableFuture<Done> awaitNamesakes(Job job, List<Premise> names) {
+        return outlast(
+                job,
+                () -> names.stream()
+                        .filter(name -> name.isContestedIn(catalog()))
+                        .findFirst()
+                        .map(name -> passing(name.subject()))
+                        .orElse(null));
+    }
+
+    private CompletableFuture<Done> outlast(Job job, Supplier<@Nullable SqlError> obstacle) {
+        long start = env.nanoTime();
+        return Futures.repeat(() -> {
+            SqlError reason = obstacle.get();
             if (reason == null) {
                 return Futures.stop();
             }

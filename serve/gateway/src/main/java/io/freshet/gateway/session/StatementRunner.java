@@ -164,9 +164,12 @@ final class StatementRunner {
         }
         boolean changesNothing = planned.prepared().statement() instanceof Bound.Define define
                 && define.changes().stream().allMatch(Premise.class::isInstance);
-        return invocation.statement().isDefinition() && !changesNothing
-                ? Futures.done()
-                : session.cluster.awaitNames(job, planned.prepared().lookups().premises(), session.searchOf(planned));
+        if (invocation.statement().isDefinition() && !changesNothing) {
+            return Futures.done();
+        }
+        List<Premise> premises = planned.prepared().lookups().premises();
+        CompletableFuture<Done> passed = session.cluster.awaitNames(job, premises, session.searchOf(planned));
+        return changesNothing ? passed.thenCompose(_ -> session.cluster.awaitNamesakes(job, premises)) : passed;
     }
 
     private static void checkShape(Invocation invocation, Planned planned) {

@@ -580,6 +580,23 @@ class RenamingSimulationTest {
         succeed(one, change);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE OR REPLACE VIEW b.live AS TABLE next",
+                "CREATE TABLE IF NOT EXISTS b.item (n int PRIMARY KEY)",
+                "DROP VIEW IF EXISTS b.plain"
+            })
+    void norBeforeItsNamesakesHave(String change) {
+        succeed(one, "CREATE VIEW b.plain AS TABLE next");
+        sim.network().cut((from, to) -> from.startsWith("controller-") && to.matches("gateway-2|store-.*"));
+
+        assertThat(one.run(change).state()).isEqualTo("40003");
+        assertThat(one.run(change).state()).isEqualTo("57P03");
+        sim.network().heal();
+        succeed(one, change);
+    }
+
     @Test
     void aGatewayThatRestartsWithAnOlderCatalogDoesNotShowTheOldView() {
         sim.runFor(Duration.ofSeconds(1));
