@@ -17,15 +17,19 @@ import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
+import io.freshet.runtime.config.Role;
 import io.freshet.runtime.real.FileTrees;
 import io.freshet.source.Operation;
 import io.freshet.source.SourceWriter;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -50,8 +54,9 @@ public final class Backup {
         BackupFolder named = new BackupFolder(to);
         named.checkFree();
         try (Admin admin = new Admin(cluster.config())) {
-            require(!admin.statuses().isEmpty(), "the cluster isn't running: start it, or copy its whole folder");
-            requireRestored(cluster);
+            Set<String> answering = admin.statuses().keySet();
+            require(!answering.isEmpty(), "the cluster isn't running: start it, or copy its whole folder");
+            requireRestored(cluster, answering);
             try (UnfinishedMark mark = named.claim()) {
                 BackupFolder backup = new BackupFolder(to.toRealPath());
                 try {
@@ -66,14 +71,25 @@ public final class Backup {
         }
     }
 
-    /** An agent's folder has no mark of a restore that is under way, and its file may be older than the restore's end. */
-    private static void requireRestored(LocalCluster cluster) throws IOException {
-        if (ClusterFolder.awaitsGateways(cluster.config())) {
+    /**
+     * Only a restore's own folder has its mark, and a copy of its file may be older than its end. On one machine the file has the gateways
+     * from the start, but they run only once all is loaded.
+     */
+    static void requireRestored(LocalCluster cluster, Set<String> answering) throws IOException {
+        ClusterConfig config = cluster.config();
+        if (ClusterFolder.awaitsGateways(config)) {
             try (Steering steering = new Steering(cluster, _ -> {})) {
                 require(
                         !ClusterFolder.awaitsGateways(steering.refresh()),
                         "this cluster's restore has not finished, so a backup would lack part of it");
             }
+        } else if (config.get(ClusterSetting.HISTORY_BASE) > 0 && config.runsInOneFolder()) {
+            require(
+                    config.names(Role.GATEWAY).stream().anyMatch(answering::contains)
+                            || answering.stream()
+                                    .map(cluster.folder()::nodeFolder)
+                                    .anyMatch(Files::exists),
+                    "no gateway runs, so it may be that this cluster's restore has not finished: start one, or run backup in the cluster's own folder");
         }
     }
 

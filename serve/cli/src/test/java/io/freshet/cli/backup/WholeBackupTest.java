@@ -10,6 +10,7 @@ import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.core.Frontier;
 import io.freshet.plan.Catalog;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.real.FileTrees;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -72,6 +74,15 @@ class WholeBackupTest {
             assertThatThrownBy(to::claim).isInstanceOf(OverlappingFileLockException.class);
             assertThat(to.configFile()).exists();
         }
+    }
+
+    @Test
+    void aCopyOfARestoresFileTakesNoBackupUntilAGatewayRuns() throws IOException {
+        LocalCluster copy = LocalCluster.create(
+                scratch.resolve("copy"), config.withSetting(ClusterSetting.HISTORY_BASE.name(), 1000));
+
+        assertThatThrownBy(() -> Backup.requireRestored(copy, Set.of("a-1"))).hasMessageContaining("not finished");
+        Backup.requireRestored(copy, Set.of("a-1", "gateway-2"));
     }
 
     @Test
