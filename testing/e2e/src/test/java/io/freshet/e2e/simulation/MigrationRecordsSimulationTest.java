@@ -141,10 +141,13 @@ class MigrationRecordsSimulationTest {
             })
     void aNewViewHasAllOfAMigrationThatItsSourceWasNeverToldOf(String more) {
         start(1);
+        List<String> news = withholdTheControllersNews();
         strand(MOVE + more);
         commitUnheard();
-        succeed(two, "CREATE MATERIALIZED VIEW whole AS SELECT saved.n + total.n FROM a.saved, a.total");
         sim.network().heal();
+        sim.runFor(ofSeconds(1));
+        assertThat(news).isNotEmpty();
+        succeed(two, "CREATE MATERIALIZED VIEW whole AS SELECT saved.n + total.n FROM a.saved, a.total");
 
         assertThat(succeed(two, "TABLE whole")).isEqualTo("0");
     }
