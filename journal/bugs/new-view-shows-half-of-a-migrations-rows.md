@@ -10,7 +10,7 @@ Script: `wrong/new-view-shows-half-of-a-migrations-rows`. Found by a model testi
 
 **Rejected.** Landing when the controller gives the view its first moment: a moment has only what is acknowledged, and the controller's news has no answer to wait for.
 
-**Tests.** `MigrationRecordsSimulationTest.aNewViewHasAllOfAMigrationThatItsSourceWasNeverToldOf` and `heldRowsLandBeforeALaterWriteThoughTheirGatewayHasDied`.
+**Tests.** `MigrationRecordsSimulationTest.aNewViewHasAllOfAMigrationThatItsSourceWasNeverToldOf` and `heldRowsLandBeforeALaterWriteThoughTheirGatewayHasDied`. A second reader found that the first passed without the landing. It now withholds the controller's news, and adds a big migration, which fails without it.
 
 **Cost.** Defining a view over a table that such a transaction has used takes one request to its source, once on each of a gateway's loops, and gives `57P03` if that has no primary.
 If both the gateway and the controller are cut off from the source, writes to its other tables still get earlier positions. To stop them would make every write wait for the controller.

@@ -58,7 +58,11 @@ An error that the block was given has no position, so after one the conflict sta
 **Cost.** A few bytes in each answer, and a round trip less. It needs cluster version 6. Until the raise such a block conflicts, as in 0.4.0.
 
 **Left** (`promise/repeatable-block-conflicts-over-a-second-source`). After the change, a view or another source still gives `40001`, and so does any read after DDL. A moment at the first read would mend the former.
-It was not built: every such block would then need the controller, which P89 forbids for those that go on to write.
+A prototype took that moment while the controller was in reach, and searched the log from there to where the answers last held. The script passed, but 11 of 73 tests failed.
+Most had expected a conflict. In three, a block that now gets its answer got `40001`. It was dropped: each proof would have to be made afresh, and such blocks would wait for a controller that has just been lost (P89).
+
+**Left** (`promise/repeatable-block-that-only-reads-conflicts-while-replicas-lag`). The conflict also stands unless a replica reaches the head within 300 ms, so the scripts above can fail on a saturated machine.
+A model found that by rerunning them at a load of over 100. To wait was not tried: a block that goes on to write would sit out the whole lag, and then conflict all the same.
 
 A model testing this went back behind an error of a class that the history doesn't keep (`wrong/repeatable-block-goes-back-behind-an-error-of-another-class`). Any error but a conflict now forgets the position.
 It was never released. **Test.** `norDoesItGoBackBehindALimitsError`.
