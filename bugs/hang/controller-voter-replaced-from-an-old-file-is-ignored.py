@@ -58,6 +58,7 @@ def replace_from_the_first_file(name, *options):
     assert until(lambda: sum("waiting" in (detail or "") for detail in unready(first).values()) == 2, 60)
     old = copy_of(first, name)
     (old / "controller-3").mkdir()
+    freshet(old, "go-on", "--without", "controller-3")
     freshet(old, "replace", "controller-3", *options)
     start("controller-3", old)
     return old
