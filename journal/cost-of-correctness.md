@@ -38,3 +38,18 @@
 The host's other tenants matter more than the commit. The steady load has no DDL, sinks or PostgreSQL sources, which is where most fixes are. Their own pages say what they cost.
 
 In the last eighteen rows the p99 is that of all subscribers. The last run of `2f270e84` is unexplained. It took 275 s in all where the others took 110 to 136, its load and fill were slow too, and leases moved. A slow host would fit, but the wait for cores doesn't show one.
+
+## Faults and big transactions
+
+The same command with `--scenario`, once each. No run had a wrong answer or a phantom.
+
+| scenario | commit | seconds that the cores waited for the host | worst freshness, s | all fresh again after, s | commit p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| `three-failures` | `c3e0c946` | 1,571 | 32.5 | 3.8 | 910 |
+| | `0629393c` | 319 | 34.1 | 6.9 | 249 |
+| `bulk-update` | `c3e0c946` | 244 | 4.3 | 1.0 | 2,785 |
+| | `0629393c` | 9 | 2.7 | 0 | 53 |
+| `bulk-delete` | `c3e0c946` | 46 | 2.8 | 0 | 55 |
+| | `0629393c` | 1 | 2.3 | 0 | 51 |
+
+One run on a busy host doesn't tell whether the slower recovery is the commit's.
