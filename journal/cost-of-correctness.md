@@ -34,10 +34,16 @@
 | `90d2f1a5` | 2 | 95 | 178 | 44 | 11.7 |
 | `c3e0c946` | 4 | 72 | 148 | 26 | 11.5 |
 | `90d2f1a5` | 18 | 73 | 154 | 27 | 12.1 |
+| `c3e0c946`, a sixth time | 32 | 72 | 152 | 25 | 11.1 |
+| `f3279235` | 19 | 72 | 183 | 24 | 11.7 |
+| `c3e0c946` | 199 | 124 | 310 | 53 | 13.1 |
+| `f3279235` | 4 | 70 | 124 | 22 | 11.3 |
+| `c3e0c946` | 6 | 72 | 120 | 25 | 11.4 |
+| `f3279235` | 1 | 70 | 124 | 24 | 11.1 |
 
 The host's other tenants matter more than the commit. The steady load has no DDL, sinks or PostgreSQL sources, which is where most fixes are. Their own pages say what they cost.
 
-In the last eighteen rows the p99 is that of all subscribers. The last run of `2f270e84` is unexplained. It took 275 s in all where the others took 110 to 136, its load and fill were slow too, and leases moved. A slow host would fit, but the wait for cores doesn't show one.
+In the last 24 rows the p99 is that of all subscribers. The last run of `2f270e84` is unexplained. It took 275 s in all where the others took 110 to 136, its load and fill were slow too, and leases moved. A slow host would fit, but the wait for cores doesn't show one.
 
 ## Faults and big transactions
 

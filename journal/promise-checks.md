@@ -22,7 +22,14 @@ For an open bug, it may be a commit at which the script was listed as open and n
 
 These verdicts replace those in the tables below, which end at P126. A later promise that isn't named here is not checked, and one that an [open bug](../bugs/open.txt) names is broken.
 
-A model that had not written the code recorded two runs at `220415ff`, with 20,500 commits and 17 faults, and probed other promises directly, often for one clause only. Its cores were saturated, so it judged no time limit.
+A model that had not written the code recorded three runs at `0629393c`, with 57,000 commits and 41 faults, and probed some other promises. Its cores were saturated, so it judged no time limit.
+
+| verdict | promises | evidence |
+| --- | --- | --- |
+| held | P1, P4, P5, P6, P9, P10, P11, P12, P13, P18, P22, P23, P24, P25, P26, P27, P29, P31, P36, P47, P48, P50, P51, P52, P57, P61, P72, P74, P75, P78, P82, P85, P96, P97, P107, P108, P109, P113, P114, P127, P138, P154, P156, P157, P160, P161, P163, P167, P170, P173, P174, P175, P178, P179, P184, P190, P205, P207, P254, P255 | The records and the probes. |
+| **broken** | P2, P19, P21, P28, P30, P32, P39, P41, P42, P43, P45, P54, P66, P67, P68, P71, P76, P80, P81, P84, P89, P93, P94, P104, P110, P115, P118, P120, P132, P147, P162, P165, P194, P195, P239, P260 | New scripts for P19, P21 and P147, which pass since `eac5b43c`. Most others were open bugs, and were not run again. |
+
+Where that says nothing, this stands. Another such model recorded two runs at `220415ff`, with 20,500 commits and 17 faults, and probed other promises directly, often for one clause only. Its cores were saturated, so it judged no time limit.
 
 | verdict | promises | evidence |
 | --- | --- | --- |
@@ -47,7 +54,7 @@ It also probed other promises directly, often for one clause only. Its cores wer
 | **broken** | P71 | A function in a `ROLLUP` gave other subtotals than PostgreSQL. |
 | **broken** | P1, P2, P7, P20, P30, P32, P39, P41, P43, P45, P50, P63, P66, P73, P80, P87, P89, P93, P96, P124, P141, P162, P189, P197, P212, P252, P260 | Bugs that were open then, and were not run again. |
 
-Those bugs have pages in [bugs/](bugs). No record has been made since the fixes of those found at `220415ff`. An earlier one, at `4070820b`, had broken P19, P24, P28, P48, P89, P104 and P113.
+Those bugs have pages in [bugs/](bugs). An earlier record, at `4070820b`, had broken P19, P24, P28, P48, P89, P104 and P113.
 
 ## Durability and exactly once
 
