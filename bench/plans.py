@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).parents[1] / "bugs"))
+sys.path.insert(0, str(Path(__file__).parents[1] / "testing/bugs"))
 from harness import Cluster, Postgres  # noqa: E402
 
 MILLION = 1_000_000

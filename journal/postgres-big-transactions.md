@@ -37,7 +37,7 @@ With old rows looked up on five threads, and a plain hash map for each piece's o
 
 ## Figures
 
-`bugs/timed/big-update-puts-a-postgres-source-behind.py` on a quiet 32-core machine, PostgreSQL 18, decoded on the primary. The `UPDATE` took 10.4 to 11.4 s. Each line is one run.
+`testing/bugs/timed/big-update-puts-a-postgres-source-behind.py` on a quiet 32-core machine, PostgreSQL 18, decoded on the primary. The `UPDATE` took 10.4 to 11.4 s. Each line is one run.
 
 | Follower | shows after | another table, at worst | ... before the commit |
 | --- | --- | --- | --- |

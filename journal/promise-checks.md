@@ -2,7 +2,7 @@
 
 The latest verdict on each of [the promises](../docs/promises.md).
 
-They are checked from outside, by [the checker](../testing/checker/README.md) and [the bugs' scripts](../bugs/README.md). Every node runs as
+They are checked from outside, by [the checker](../testing/checker/README.md) and [the bugs' scripts](../testing/bugs/README.md). Every node runs as
 its own process, nodes fail under load, and what each client sent and got back is recorded on one clock, and judged.
 
 - **The log** is `freshet.changes`, read to the head after the run. Each write carries a ticket, so that the log gives it away.
@@ -11,7 +11,7 @@ its own process, nodes fail under load, and what each client sent and got back i
 | verdict | meaning |
 | --- | --- |
 | held | The evidence tried it, but for any part that it names, and no run or open bug shows a counterexample. That is no proof. |
-| **broken** | A run shows a counterexample, or a script for one is among [the open bugs](../bugs/open.txt). |
+| **broken** | A run shows a counterexample, or a script for one is among [the open bugs](../testing/bugs/open.txt). |
 | not checked | No run tried it, or too little of it, or not under the conditions that it names. |
 
 Names in capitals are [the checker's checks](../testing/checker/README.md#promises), and names with a slash are its
@@ -20,7 +20,7 @@ For an open bug, it may be a commit at which the script was listed as open and n
 
 ## Since 0.4.0
 
-These verdicts replace those in the tables below, which end at P126. A later promise that isn't named here is not checked, and one that an [open bug](../bugs/open.txt) names is broken.
+These verdicts replace those in the tables below, which end at P126. A later promise that isn't named here is not checked, and one that an [open bug](../testing/bugs/open.txt) names is broken.
 
 A model that had not written the code recorded three runs at `0629393c`, with 57,000 commits and 41 faults, and probed some other promises. Its cores were saturated, so it judged no time limit.
 
@@ -61,11 +61,11 @@ Those bugs have pages in [bugs/](bugs). An earlier record, at `4070820b`, had br
 | | a record must show | verdict | evidence |
 | --- | --- | --- | --- |
 | P1 | Its ticket is in the log, at the position that was acknowledged. | held at `270fa685` | `SAVED_ONCE` in every run, `kill-all` among them; `transactions/*`, `migrations/*`. |
-| P2 | The same, after unsynced writes are dropped or torn. | held at `a71dde28` | [power-loss-under-load](../bugs/holds/power-loss-under-load.py): eight cuts, three with torn writes. |
+| P2 | The same, after unsynced writes are dropped or torn. | held at `a71dde28` | [power-loss-under-load](../testing/bugs/holds/power-loss-under-load.py): eight cuts, three with torn writes. |
 | P3 | Sums of increments that are not idempotent equal the log's. No ticket is there twice. | held at `270fa685` | `SAVED_ONCE`, `EXACT`; `spills/table`. |
-| P4 | No such ticket is in the log, and no such DDL in the catalog. | held at `270fa685` | `SAVED_ONCE`, `CATALOG`; `migrations/savepoints`. [A transaction of two replacements](../bugs/wrong/failed-replacement-of-two-views-replaces-one.py) that fails. |
-| P5 | Each position has one owner. None was sent after a later one was acknowledged. | held at `270fa685` | `POSITIONS`; [disks-replaced-one-at-a-time-skip-positions](../bugs/promise/disks-replaced-one-at-a-time-skip-positions.py), [source-that-forgot-uses-positions-again](../bugs/promise/source-that-forgot-uses-positions-again.py). A source that loses two disks at once, which is more than a fault, skips positions. |
-| P6 | Each old row is the last new one. A range reads the same twice. | held at `270fa685` | `KEPT_LOG`; [kept-log-is-lost-if-the-primary-changes-meanwhile](../bugs/promise/kept-log-is-lost-if-the-primary-changes-meanwhile.py), [kept-log-is-lost-after-staggered-outages](../bugs/promise/kept-log-is-lost-after-staggered-outages.py), [replica-that-missed-the-past-never-fetches-it](../bugs/promise/replica-that-missed-the-past-never-fetches-it.py), [replica-that-restarts-stops-looking-for-the-past](../bugs/promise/replica-that-restarts-stops-looking-for-the-past.py). |
+| P4 | No such ticket is in the log, and no such DDL in the catalog. | held at `270fa685` | `SAVED_ONCE`, `CATALOG`; `migrations/savepoints`. [A transaction of two replacements](../testing/bugs/wrong/failed-replacement-of-two-views-replaces-one.py) that fails. |
+| P5 | Each position has one owner. None was sent after a later one was acknowledged. | held at `270fa685` | `POSITIONS`; [disks-replaced-one-at-a-time-skip-positions](../testing/bugs/promise/disks-replaced-one-at-a-time-skip-positions.py), [source-that-forgot-uses-positions-again](../testing/bugs/promise/source-that-forgot-uses-positions-again.py). A source that loses two disks at once, which is more than a fault, skips positions. |
+| P6 | Each old row is the last new one. A range reads the same twice. | held at `270fa685` | `KEPT_LOG`; [kept-log-is-lost-if-the-primary-changes-meanwhile](../testing/bugs/promise/kept-log-is-lost-if-the-primary-changes-meanwhile.py), [kept-log-is-lost-after-staggered-outages](../testing/bugs/promise/kept-log-is-lost-after-staggered-outages.py), [replica-that-missed-the-past-never-fetches-it](../testing/bugs/promise/replica-that-missed-the-past-never-fetches-it.py), [replica-that-restarts-stops-looking-for-the-past](../testing/bugs/promise/replica-that-restarts-stops-looking-for-the-past.py). |
 | P7 | It becomes `ready`, and P1, P3, P10 and P13 hold. | held at `270fa685` | Each of the four bad disks; `disks/rot`, `disks/old-store`, `disks/stranger`. |
 | P8 | P1, P5 and P13 hold, and writes resume afterwards. | held at `6ce9422d` | `source-amnesia`, `store-amnesia`, `controller-amnesia`. |
 
@@ -73,29 +73,29 @@ Those bugs have pages in [bugs/](bugs). An earlier record, at `4070820b`, had br
 
 | | a record must show | verdict | evidence |
 | --- | --- | --- | --- |
-| P9 | Every frontier in a read, a subscription or the catalog. | held at `270fa685` | `EXACT`; `probes/views` for `time`; [view-whose-input-is-replaced-before-its-commit-stays-empty](../bugs/wrong/view-whose-input-is-replaced-before-its-commit-stays-empty.py). |
-| P10 | Reads and subscribers' sums, recomputed. One frontier never has two contents. | held at `270fa685` | `EXACT`, `LUMEN`; `spills/*`, `disks/*`; [second-view-over-a-replaced-input-stays-empty](../bugs/wrong/second-view-over-a-replaced-input-stays-empty.py). [unmappable-value-silently-drops-its-row](../bugs/wrong/unmappable-value-silently-drops-its-row.py), [replaced-input-loses-a-dependents-order](../bugs/wrong/replaced-input-loses-a-dependents-order.py). |
+| P9 | Every frontier in a read, a subscription or the catalog. | held at `270fa685` | `EXACT`; `probes/views` for `time`; [view-whose-input-is-replaced-before-its-commit-stays-empty](../testing/bugs/wrong/view-whose-input-is-replaced-before-its-commit-stays-empty.py). |
+| P10 | Reads and subscribers' sums, recomputed. One frontier never has two contents. | held at `270fa685` | `EXACT`, `LUMEN`; `spills/*`, `disks/*`; [second-view-over-a-replaced-input-stays-empty](../testing/bugs/wrong/second-view-over-a-replaced-input-stays-empty.py). [unmappable-value-silently-drops-its-row](../testing/bugs/wrong/unmappable-value-silently-drops-its-row.py), [replaced-input-loses-a-dependents-order](../testing/bugs/wrong/replaced-input-loses-a-dependents-order.py). |
 | P11 | Times of sending and acknowledging. Views of orphans stay empty. | held at `270fa685` | `REAL_MOMENT`, `LUMEN`. A statement over several sources is under P96. [many-sources](../testing/checker/probes/many-sources.py) for circles of sources. |
 | P12 | All pairs, across views and clients. | held at `270fa685` | `ORDERED`. |
 | P13 | No read or new subscription is behind what anyone had before it began. | held at `270fa685` | `FORWARD`, also through `restore-stores`, `disks/old-store` and `disks/two-store`. |
 | P14 | The same checks, under `fault lag`. | held at `57597506` | [lag-under-a-load](../testing/checker/probes/lag-under-a-load.py), over one source; `lag-all` over three, with no bulk load. |
 | P15 | The same, under `SIGSTOP` and `fault freeze`. | held at `9b7d2ac5` | `zombie`, whose delta was refused; `three-failures`. |
 | P16 | The same, under `fault isolate` with a gateway. | held at `e3fc7153` | `partition` and, at `00ad7365`, `three-failures`, under a fiftieth of Lumen, which has the hot key. |
-| P17 | Recomputing with that time, which also fits the commits' times. | not checked | Not checked as a whole since the fix of [clocks-that-are-all-wrong-leave-now-ahead](../bugs/hang/clocks-that-are-all-wrong-leave-now-ahead.py). |
+| P17 | Recomputing with that time, which also fits the commits' times. | not checked | Not checked as a whole since the fix of [clocks-that-are-all-wrong-leave-now-ahead](../testing/bugs/hang/clocks-that-are-all-wrong-leave-now-ahead.py). |
 | P18 | A division by zero is written and mended. | held at `1b7b3986` | `probes/views`. |
 
 ## Transactions and reads
 
 | | a record must show | verdict | evidence |
 | --- | --- | --- | --- |
-| P19 | Replaying the SQL in log order gives the log's rows, and what each transaction read. | **broken** at `41958d1f` | Open: [repeatable-block-that-only-reads-conflicts](../bugs/promise/repeatable-block-that-only-reads-conflicts.py). That is a conflict with no write. `SERIALIZABLE`, `transactions/*` and `migrations/copy-and-drop` passed. |
+| P19 | Replaying the SQL in log order gives the log's rows, and what each transaction read. | **broken** at `41958d1f` | Open: [repeatable-block-that-only-reads-conflicts](../testing/bugs/promise/repeatable-block-that-only-reads-conflicts.py). That is a conflict with no write. `SERIALIZABLE`, `transactions/*` and `migrations/copy-and-drop` passed. |
 | P20 | A view of its count is only ever empty or full. | held at `270fa685` | `ATOMIC`, on a million rows under kills and pauses. |
-| P21 | Probes, and the catalog afterwards. | not checked | Not checked as a whole since the fix of [chained-block-keeps-an-undone-read-only](../bugs/promise/chained-block-keeps-an-undone-read-only.py), [migration-conflicts-with-the-renewal-that-it-set-off](../bugs/promise/migration-conflicts-with-the-renewal-that-it-set-off.py). Earlier: `migrations/savepoints`, `probes/refusals`; [rows-of-a-dead-gateways-new-table-show-in-changes](../bugs/wrong/rows-of-a-dead-gateways-new-table-show-in-changes.py), [table-that-is-made-again-is-missing-in-a-block](../bugs/promise/table-that-is-made-again-is-missing-in-a-block.py), [rolled-back-column-makes-a-table-refuse-every-insert](../bugs/promise/rolled-back-column-makes-a-table-refuse-every-insert.py). |
-| P22 | They agree with each other, and with the log. | held at `270fa685` | `POSITIONS`, `EXACT`; [last-commit-names-a-commit-that-failed](../bugs/promise/last-commit-names-a-commit-that-failed.py). |
-| P23 | Every such read's frontier covers it. | held at `270fa685` | `MIN_FRONTIER`; [min-frontier-does-not-wait-for-a-view-that-will-go-on](../bugs/promise/min-frontier-does-not-wait-for-a-view-that-will-go-on.py), [min-frontier-is-ignored-by-a-read-of-a-table](../bugs/promise/min-frontier-is-ignored-by-a-read-of-a-table.py). |
+| P21 | Probes, and the catalog afterwards. | not checked | Not checked as a whole since the fix of [chained-block-keeps-an-undone-read-only](../testing/bugs/promise/chained-block-keeps-an-undone-read-only.py), [migration-conflicts-with-the-renewal-that-it-set-off](../testing/bugs/promise/migration-conflicts-with-the-renewal-that-it-set-off.py). Earlier: `migrations/savepoints`, `probes/refusals`; [rows-of-a-dead-gateways-new-table-show-in-changes](../testing/bugs/wrong/rows-of-a-dead-gateways-new-table-show-in-changes.py), [table-that-is-made-again-is-missing-in-a-block](../testing/bugs/promise/table-that-is-made-again-is-missing-in-a-block.py), [rolled-back-column-makes-a-table-refuse-every-insert](../testing/bugs/promise/rolled-back-column-makes-a-table-refuse-every-insert.py). |
+| P22 | They agree with each other, and with the log. | held at `270fa685` | `POSITIONS`, `EXACT`; [last-commit-names-a-commit-that-failed](../testing/bugs/promise/last-commit-names-a-commit-that-failed.py). |
+| P23 | Every such read's frontier covers it. | held at `270fa685` | `MIN_FRONTIER`; [min-frontier-does-not-wait-for-a-view-that-will-go-on](../testing/bugs/promise/min-frontier-does-not-wait-for-a-view-that-will-go-on.py), [min-frontier-is-ignored-by-a-read-of-a-table](../testing/bugs/promise/min-frontier-is-ignored-by-a-read-of-a-table.py). |
 | P24 | Its frontiers agree, and their union passes P11. | held at `270fa685` | `ONE_MOMENT`; [many-sources](../testing/checker/probes/many-sources.py). |
 | P25 | It holds every commit acknowledged before it was sent. | held at `270fa685` | `PRESENT_STATE`. [table-reads](../testing/checker/probes/table-reads.py) for reads at replicas. |
-| P26 | Its frontier. | held at `6ce9422d` | `CATALOG`, `probes/views`; [view-made-while-the-primary-is-down-reads-the-old-table](../bugs/wrong/view-made-while-the-primary-is-down-reads-the-old-table.py). Three views that were created while their source was cut off each made their first read wait. |
+| P26 | Its frontier. | held at `6ce9422d` | `CATALOG`, `probes/views`; [view-made-while-the-primary-is-down-reads-the-old-table](../testing/bugs/wrong/view-made-while-the-primary-is-down-reads-the-old-table.py). Three views that were created while their source was cut off each made their first read wait. |
 
 ## Unknown outcomes
 
@@ -104,14 +104,14 @@ Those bugs have pages in [bugs/](bugs). An earlier record, at `4070820b`, had br
 | P27 | A `40003` write is in the log before the next one through the other gateway, or not at all. | held at `270fa685` | `NEVER_LATE`. |
 | P28 | Clients hang up on a paused or cut-off gateway, and write elsewhere 2 s later. | held at `270fa685` | `NEVER_LATE`; `impatience/hang-up`. |
 | P29 | What was made through one gateway and removed through the other never comes back. | held at `9b7d2ac5` | `NEVER_LATE`, in `pause:gateway@grants` and `kill:controller-leader@ddl`. |
-| P30 | Every answer agrees with the log, and is decided once a quorum is back. | held at `270fa685` | `XACT_STATUS`; [aborted-replacement-later-turns-committed](../bugs/wrong/aborted-replacement-later-turns-committed.py), [xact-status-says-committed-for-an-abandoned-replacement](../bugs/wrong/xact-status-says-committed-for-an-abandoned-replacement.py). |
+| P30 | Every answer agrees with the log, and is decided once a quorum is back. | held at `270fa685` | `XACT_STATUS`; [aborted-replacement-later-turns-committed](../testing/bugs/wrong/aborted-replacement-later-turns-committed.py), [xact-status-says-committed-for-an-abandoned-replacement](../testing/bugs/wrong/xact-status-says-committed-for-an-abandoned-replacement.py). |
 
 ## Subscriptions and HTTP
 
 | | a record must show | verdict | evidence |
 | --- | --- | --- | --- |
-| P31 | The sums pass P10, and no count is negative. | held at `270fa685` | `EXACT`; [new-history-resumes-an-old-frontier](../bugs/wrong/new-history-resumes-an-old-frontier.py). |
-| P32 | Roaming subscribers' sums pass P10. | **broken** at `41958d1f` | Open: [view-of-a-source-on-a-younger-server-cannot-be-resumed](../bugs/promise/view-of-a-source-on-a-younger-server-cannot-be-resumed.py). Otherwise: `RESUMABLE`, from frontiers that are seconds old; [subscribers-cannot-resume-across-an-upgrade](../bugs/promise/subscribers-cannot-resume-across-an-upgrade.py). [old-frontiers](../testing/checker/probes/old-frontiers.py) passed at `29e6961d`, from up to a minute back. At `270fa685`, `RESUMABLE` failed once, in the upgrade from 0.3.0. |
+| P31 | The sums pass P10, and no count is negative. | held at `270fa685` | `EXACT`; [new-history-resumes-an-old-frontier](../testing/bugs/wrong/new-history-resumes-an-old-frontier.py). |
+| P32 | Roaming subscribers' sums pass P10. | **broken** at `41958d1f` | Open: [view-of-a-source-on-a-younger-server-cannot-be-resumed](../testing/bugs/promise/view-of-a-source-on-a-younger-server-cannot-be-resumed.py). Otherwise: `RESUMABLE`, from frontiers that are seconds old; [subscribers-cannot-resume-across-an-upgrade](../testing/bugs/promise/subscribers-cannot-resume-across-an-upgrade.py). [old-frontiers](../testing/checker/probes/old-frontiers.py) passed at `29e6961d`, from up to a minute back. At `270fa685`, `RESUMABLE` failed once, in the upgrade from 0.3.0. |
 | P33 | Probes. | held at `1b7b3986` | `probes/views`. |
 | P34 | Subscribers that stop reading pass P10, and the others P37. | held at `1b7b3986` | `stuck-subscribers`, `impatience/fetch-timeout`. The others' times were not judged. |
 | P35 | The times between lines. | held at `270fa685` | [lines-and-ties](../testing/checker/probes/lines-and-ties.py), over `COPY`. `FETCH` was not timed. |
@@ -121,16 +121,16 @@ Those bugs have pages in [bugs/](bugs). An earlier record, at `4070820b`, had br
 
 | | a record must show | verdict | evidence |
 | --- | --- | --- | --- |
-| P37 | From each acknowledgement to the first frontier that holds it. | **broken** at `d5e79b1b` | Open: [big-update-puts-a-postgres-source-behind](../bugs/timed/big-update-puts-a-postgres-source-behind.py). With built-in sources it held in [the benchmark](runs-of-features.md) at `32bb01bb`. |
+| P37 | From each acknowledgement to the first frontier that holds it. | **broken** at `d5e79b1b` | Open: [big-update-puts-a-postgres-source-behind](../testing/bugs/timed/big-update-puts-a-postgres-source-behind.py). With built-in sources it held in [the benchmark](runs-of-features.md) at `32bb01bb`. |
 | P38 | The same, from the blow until the cluster is whole. | held at `768a6029` | `FRESH` in one run of ten faults at full load: 1.76 s at worst. On a small, busy machine, a fault just after a row of many megabytes cost up to 2.2 s. |
-| P39 | The same, for the views that were there before. | **broken** at `a71dde28` | Open: [big-copy-puts-views-behind](../bugs/timed/big-copy-puts-views-behind.py). An exploding join cost 1.4 s at worst in three runs of [the benchmark](bugs/time-limits-at-full-load.md). |
+| P39 | The same, for the views that were there before. | **broken** at `a71dde28` | Open: [big-copy-puts-views-behind](../testing/bugs/timed/big-copy-puts-views-behind.py). An exploding join cost 1.4 s at worst in three runs of [the benchmark](bugs/time-limits-at-full-load.md). |
 | P40 | The same, during `freshet restart`. | held at `38105ffe` | 1.0 s at worst in three runs of [the benchmark](bugs/rolling-restart-puts-views-behind.md). |
-| P41 | The longest time between a source's acknowledgements. | **broken** at `2d84ce52` | Open: [saturated-machine-resumes-writes-late](../bugs/timed/saturated-machine-resumes-writes-late.py), for one of two [known misses](runs-under-faults.md#known-misses) that have not been run again. After a row of many megabytes, a lost leader cost writers 1.4 to 2.5 s on a busy machine. At full load on 32 cores it held: 0.28 s at worst in three runs of [the benchmark](bugs/time-limits-at-full-load.md). A paused gateway cost another's writer 0.5 s in [transaction-that-insists-stops-other-writers](../bugs/promise/transaction-that-insists-stops-other-writers.py). |
+| P41 | The longest time between a source's acknowledgements. | **broken** at `2d84ce52` | Open: [saturated-machine-resumes-writes-late](../testing/bugs/timed/saturated-machine-resumes-writes-late.py), for one of two [known misses](runs-under-faults.md#known-misses) that have not been run again. After a row of many megabytes, a lost leader cost writers 1.4 to 2.5 s on a busy machine. At full load on 32 cores it held: 0.28 s at worst in three runs of [the benchmark](bugs/time-limits-at-full-load.md). A paused gateway cost another's writer 0.5 s in [transaction-that-insists-stops-other-writers](../testing/bugs/promise/transaction-that-insists-stops-other-writers.py). |
 | P42 | Their freshness. | not checked | 4.3 s at worst after a kill, in three runs of [the benchmark](bugs/time-limits-at-full-load.md). With five gateways at `c2f4851c`, a subscriber was once 6.3 s behind. `f78d0475` fixed a likely cause, and five blows to gateways and a partition then cost 1.8 s at worst, under a light load. At `270fa685`, in `three-failures` on starved cores, some of Lumen's subscribers stood still through the whole of a 28 s cut, while the checker's own left within 3.5 s. The cause is not known. A cut-off gateway is silent only once, for 1.75 s, which a busy client may miss. The hour's second `three-failures` showed a like gap. |
-| P43 | P37, for those views. | not checked | Not checked as a whole since the fix of [transaction-that-insists-stops-other-writers](../bugs/promise/transaction-that-insists-stops-other-writers.py). Earlier: `FRESH` for the other views in `lag-all`, `partition`, `standby-lag` and `cut`, under a light load: 0.25 s at worst. |
-| P44 | The time until every subscriber is current. | **broken** at `41958d1f` | Open: [three-failures-recover-slowly](../bugs/timed/three-failures-recover-slowly.py). After a wrong clock, the views of P17 stay stale too. |
-| P45 | `status`, the nodes' pids and the last frontiers, within 2 minutes. | **broken** at `890bf751` | Open: [huge-row-unseats-its-primary](../bugs/timed/huge-row-unseats-its-primary.py). Otherwise: `RECOVERS`, `STAYS_UP`; [replacing-a-view-and-creating-its-dependent-kills-the-workers](../bugs/crash/replacing-a-view-and-creating-its-dependent-kills-the-workers.py). Wrong clocks are under P17. |
-| P46 | It is timed during each fault. | **broken** at `768a6029` | Open: [saturated-machine-resumes-writes-late](../bugs/timed/saturated-machine-resumes-writes-late.py). At full load it once took 3.2 s, and on an overloaded machine up to 10.4 s. Under a light load `STATUS_ANSWERS` passed. |
+| P43 | P37, for those views. | not checked | Not checked as a whole since the fix of [transaction-that-insists-stops-other-writers](../testing/bugs/promise/transaction-that-insists-stops-other-writers.py). Earlier: `FRESH` for the other views in `lag-all`, `partition`, `standby-lag` and `cut`, under a light load: 0.25 s at worst. |
+| P44 | The time until every subscriber is current. | **broken** at `41958d1f` | Open: [three-failures-recover-slowly](../testing/bugs/timed/three-failures-recover-slowly.py). After a wrong clock, the views of P17 stay stale too. |
+| P45 | `status`, the nodes' pids and the last frontiers, within 2 minutes. | **broken** at `890bf751` | Open: [huge-row-unseats-its-primary](../testing/bugs/timed/huge-row-unseats-its-primary.py). Otherwise: `RECOVERS`, `STAYS_UP`; [replacing-a-view-and-creating-its-dependent-kills-the-workers](../testing/bugs/crash/replacing-a-view-and-creating-its-dependent-kills-the-workers.py). Wrong clocks are under P17. |
+| P46 | It is timed during each fault. | **broken** at `768a6029` | Open: [saturated-machine-resumes-writes-late](../testing/bugs/timed/saturated-machine-resumes-writes-late.py). At full load it once took 3.2 s, and on an overloaded machine up to 10.4 s. Under a light load `STATUS_ANSWERS` passed. |
 
 ## Reported lag
 
@@ -144,17 +144,17 @@ Those bugs have pages in [bugs/](bugs). An earlier record, at `4070820b`, had br
 
 | | a record must show | verdict | evidence |
 | --- | --- | --- | --- |
-| P50 | The catalog through the other gateway, at once and at the end. | held at `270fa685` | `CATALOG`; `migrations/*`. [A column](../bugs/wrong/added-column-is-acknowledged-and-never-there.py) that is added while another comes and goes. [cascade-drops-a-view-that-no-longer-depends-on-it](../bugs/lost/cascade-drops-a-view-that-no-longer-depends-on-it.py), [replacing-an-input-undoes-an-acknowledged-replacement](../bugs/lost/replacing-an-input-undoes-an-acknowledged-replacement.py). |
+| P50 | The catalog through the other gateway, at once and at the end. | held at `270fa685` | `CATALOG`; `migrations/*`. [A column](../testing/bugs/wrong/added-column-is-acknowledged-and-never-there.py) that is added while another comes and goes. [cascade-drops-a-view-that-no-longer-depends-on-it](../testing/bugs/lost/cascade-drops-a-view-that-no-longer-depends-on-it.py), [replacing-an-input-undoes-an-acknowledged-replacement](../testing/bugs/lost/replacing-an-input-undoes-an-acknowledged-replacement.py). |
 | P51 | Each row names its definition. | held at `270fa685` | `REPLACED`, in `replace-view` and `kill:worker@replace`. Also with five gateways, of which one was killed or paused. |
-| P52 | Their sums pass P10 under the definition that they name. | **broken** at `5346f361` | Open: [window-over-a-set-returning-function-pins-every-column](../bugs/promise/window-over-a-set-returning-function-pins-every-column.py), which refuses a replacement without need. Otherwise: `REPLACED`, in the same faults; [cancelled-replacement-takes-effect-with-another-transaction](../bugs/wrong/cancelled-replacement-takes-effect-with-another-transaction.py). |
+| P52 | Their sums pass P10 under the definition that they name. | **broken** at `5346f361` | Open: [window-over-a-set-returning-function-pins-every-column](../testing/bugs/promise/window-over-a-set-returning-function-pins-every-column.py), which refuses a replacement without need. Otherwise: `REPLACED`, in the same faults; [cancelled-replacement-takes-effect-with-another-transaction](../testing/bugs/wrong/cancelled-replacement-takes-effect-with-another-transaction.py). |
 | P53 | P10 and P41, while columns and indexes come and go. | held at `270fa685` | `ALTERED`, in `alter-table` and `kill:source-leader@alter`; `probes/indexes`. Writers' delays were not judged. |
 
 ## Memory and limits
 
 | | a record must show | verdict | evidence |
 | --- | --- | --- | --- |
-| P54 | No node ends unless it is killed. | not checked | Not checked as a whole since the fix of [small-plan-is-exceeded](../bugs/promise/small-plan-is-exceeded.py), [plan-below-the-smallest-heaps-is-exceeded](../bugs/promise/plan-below-the-smallest-heaps-is-exceeded.py). |
-| P55 | `up` after the biggest load, on the same memory. | held at `42bca391` | [many-small-tables-cannot-start-again](../bugs/crash/many-small-tables-cannot-start-again.py), [many-small-views-kill-the-stores](../bugs/crash/many-small-views-kill-the-stores.py), [big-catalog-kills-the-controllers](../bugs/crash/big-catalog-kills-the-controllers.py). No run fills a cluster with rows. |
+| P54 | No node ends unless it is killed. | not checked | Not checked as a whole since the fix of [small-plan-is-exceeded](../testing/bugs/promise/small-plan-is-exceeded.py), [plan-below-the-smallest-heaps-is-exceeded](../testing/bugs/promise/plan-below-the-smallest-heaps-is-exceeded.py). |
+| P55 | `up` after the biggest load, on the same memory. | held at `42bca391` | [many-small-tables-cannot-start-again](../testing/bugs/crash/many-small-tables-cannot-start-again.py), [many-small-views-kill-the-stores](../testing/bugs/crash/many-small-views-kill-the-stores.py), [big-catalog-kills-the-controllers](../testing/bugs/crash/big-catalog-kills-the-controllers.py). No run fills a cluster with rows. |
 | P56 | P1 to P13, on a plan so small that files appear. | held at `a50a77ca` | `spills/*`, `disks/rot`, and Lumen with a few MB of memory for each node's data. |
 | P57 | A probe of each limit. | held at `1b7b3986` | [limits](../testing/checker/probes/limits.py), `probes/refusals`. Not tried: the copies of a row, the operators in one view's path, waiting HTTP requests, and the budgets that clients share. At `270fa685` the probe failed on one case, a big sort, which it expects to be refused and which now spills to disk. |
 | P58 | The last third of an hour is within a fifth of the middle. | held at `270fa685` | `LEVEL`, in an hour at 4% of Lumen with three transactions of 5 million rows. At a tenth it [missed](runs-under-faults.md#known-misses) at `9b8c063`, where a disk grew by 28%, and that has not been run again. The latest hour was at 1%, and its disk still rose, from 2.0 to 2.4 GB in the last 40 minutes. |
@@ -163,39 +163,39 @@ Those bugs have pages in [bugs/](bugs). An earlier record, at `4070820b`, had br
 
 | | a record must show | verdict | evidence |
 | --- | --- | --- | --- |
-| P59 | The restored tickets pass P11. | held at `270fa685` | `RESTORED`, in `restore-cluster` and `spills/table`. [backup-during-a-forced-switch-cannot-be-restored](../bugs/lost/backup-during-a-forced-switch-cannot-be-restored.py). |
-| P60 | P10 and P13 across `restore`. | held at `270fa685` | `restore-stores`; [restored-shard-serves-its-backup-through-a-new-voter](../bugs/wrong/restored-shard-serves-its-backup-through-a-new-voter.py), [restore-works-only-on-one-machine](../bugs/promise/restore-works-only-on-one-machine.py). |
-| P61 | The first new commit, and an `AFTER`. | held at `270fa685` | `RESTORED`, in `restore-cluster`; [new-history-resumes-an-old-frontier](../bugs/wrong/new-history-resumes-an-old-frontier.py). |
+| P59 | The restored tickets pass P11. | held at `270fa685` | `RESTORED`, in `restore-cluster` and `spills/table`. [backup-during-a-forced-switch-cannot-be-restored](../testing/bugs/lost/backup-during-a-forced-switch-cannot-be-restored.py). |
+| P60 | P10 and P13 across `restore`. | held at `270fa685` | `restore-stores`; [restored-shard-serves-its-backup-through-a-new-voter](../testing/bugs/wrong/restored-shard-serves-its-backup-through-a-new-voter.py), [restore-works-only-on-one-machine](../testing/bugs/promise/restore-works-only-on-one-machine.py). |
+| P61 | The first new commit, and an `AFTER`. | held at `270fa685` | `RESTORED`, in `restore-cluster`; [new-history-resumes-an-old-frontier](../testing/bugs/wrong/new-history-resumes-an-old-frontier.py). |
 | P62 | P1, P10 and P13 across the upgrade. | held at `f5b19908` | `upgrade` from 0.1.0, with five kills; [commands](../testing/checker/probes/commands.py) for other formats. Only `KeptFolderTest` restores a backup of 0.1.0. |
-| P63 | P1 to P13 and P38, and `status`. | held at `270fa685` | `resize/shards`; [stopped-view-loses-its-rows-when-it-moves](../bugs/promise/stopped-view-loses-its-rows-when-it-moves.py), and [restore-refuses-a-backup-from-before-a-shard-joined](../bugs/promise/restore-refuses-a-backup-from-before-a-shard-joined.py) for a `drain` that is run again. Times were not judged. Gateways joined in each run with `--gateways`, and one drained at `c2f4851c`. |
-| P64 | Every pid changes. P1 to P13 hold. | held at `446a052f` | `rolling-restart` and [commands](../testing/checker/probes/commands.py), at `f5b19908`; [stopped-view-blocks-a-rolling-restart](../bugs/hang/stopped-view-blocks-a-rolling-restart.py), [restart-never-ends-where-nodes-get-the-same-pid](../bugs/hang/restart-never-ends-where-nodes-get-the-same-pid.py). |
+| P63 | P1 to P13 and P38, and `status`. | held at `270fa685` | `resize/shards`; [stopped-view-loses-its-rows-when-it-moves](../testing/bugs/promise/stopped-view-loses-its-rows-when-it-moves.py), and [restore-refuses-a-backup-from-before-a-shard-joined](../testing/bugs/promise/restore-refuses-a-backup-from-before-a-shard-joined.py) for a `drain` that is run again. Times were not judged. Gateways joined in each run with `--gateways`, and one drained at `c2f4851c`. |
+| P64 | Every pid changes. P1 to P13 hold. | held at `446a052f` | `rolling-restart` and [commands](../testing/checker/probes/commands.py), at `f5b19908`; [stopped-view-blocks-a-rolling-restart](../testing/bugs/hang/stopped-view-blocks-a-rolling-restart.py), [restart-never-ends-where-nodes-get-the-same-pid](../testing/bugs/hang/restart-never-ends-where-nodes-get-the-same-pid.py). |
 | P65 | Writes resume, and P1 holds. | held at `270fa685` | `replace-voter`; [outages](../testing/checker/probes/outages.py) for `go-on` and `replace` in a source. No node that ends by itself was watched. [lost-machines](../testing/checker/probes/lost-machines.py) for the nodes that the cluster replaces by itself. |
 
 ## PostgreSQL sources
 
 | | a record must show | verdict | evidence |
 | --- | --- | --- | --- |
-| P66 | Recomputing, from a slot of the checker's own. | **broken** at `6ce9422d` | Open: [xml-cast-to-text-loses-its-declaration](../bugs/promise/xml-cast-to-text-loses-its-declaration.py). The checker found no wrong answer, with the hold or without. |
+| P66 | Recomputing, from a slot of the checker's own. | **broken** at `6ce9422d` | Open: [xml-cast-to-text-loses-its-declaration](../testing/bugs/promise/xml-cast-to-text-loses-its-declaration.py). The checker found no wrong answer, with the hold or without. |
 | P67 | The same, under each fault. | held at `270fa685` | `standby-lag`, `cut`, `promotion`, `kill:decoder`. Earlier: `postgres/crashes`, `postgres/two-standbys`, `postgres/capture-disks`. |
-| P68 | Its views stand still, and `state` is `stopped`. | held at `2d84ce52` | [source-follows-a-database-that-was-renamed-away](../bugs/wrong/source-follows-a-database-that-was-renamed-away.py), [lagging-standby-hides-a-restore](../bugs/promise/lagging-standby-hides-a-restore.py). A cluster that is itself restored afterwards is under P69. |
-| P69 | Each view, against PostgreSQL. | not checked | Not checked as a whole since the fix of [old-backup-passes-a-view-to-a-table-in-public](../bugs/wrong/old-backup-passes-a-view-to-a-table-in-public.py), [frequent-ddl-on-one-table-stalls-every-view](../bugs/hang/frequent-ddl-on-one-table-stalls-every-view.py). |
-| P70 | Upstream commit times, and the server's catalog. | not checked | Not checked as a whole since the fix of [paused-capture-nodes-keep-their-locks-for-a-minute](../bugs/hang/paused-capture-nodes-keep-their-locks-for-a-minute.py), [hold-keeps-a-former-owner-before-postgres-18](../bugs/promise/hold-keeps-a-former-owner-before-postgres-18.py), [hold-has-no-effect-after-its-owner-changes](../bugs/promise/hold-has-no-effect-after-its-owner-changes.py), [drop-source-leaves-a-hold-that-it-used-to-remove](../bugs/promise/drop-source-leaves-a-hold-that-it-used-to-remove.py). |
+| P68 | Its views stand still, and `state` is `stopped`. | held at `2d84ce52` | [source-follows-a-database-that-was-renamed-away](../testing/bugs/wrong/source-follows-a-database-that-was-renamed-away.py), [lagging-standby-hides-a-restore](../testing/bugs/promise/lagging-standby-hides-a-restore.py). A cluster that is itself restored afterwards is under P69. |
+| P69 | Each view, against PostgreSQL. | not checked | Not checked as a whole since the fix of [old-backup-passes-a-view-to-a-table-in-public](../testing/bugs/wrong/old-backup-passes-a-view-to-a-table-in-public.py), [frequent-ddl-on-one-table-stalls-every-view](../testing/bugs/hang/frequent-ddl-on-one-table-stalls-every-view.py). |
+| P70 | Upstream commit times, and the server's catalog. | not checked | Not checked as a whole since the fix of [paused-capture-nodes-keep-their-locks-for-a-minute](../testing/bugs/hang/paused-capture-nodes-keep-their-locks-for-a-minute.py), [hold-keeps-a-former-owner-before-postgres-18](../testing/bugs/promise/hold-keeps-a-former-owner-before-postgres-18.py), [hold-has-no-effect-after-its-owner-changes](../testing/bugs/promise/hold-has-no-effect-after-its-owner-changes.py), [drop-source-leaves-a-hold-that-it-used-to-remove](../testing/bugs/promise/drop-source-leaves-a-hold-that-it-used-to-remove.py). |
 
 ## Agreement with PostgreSQL
 
 | | a record must show | verdict | evidence |
 | --- | --- | --- | --- |
-| P71 | The same query on both, once and as a view. | **broken** at `a9f0644d` | Open: [xml-cast-to-text-loses-its-declaration](../bugs/promise/xml-cast-to-text-loses-its-declaration.py). |
-| P72 | Codes on both. Under faults, only classes 08, 40, 53, 57 and 58. | not checked | Not checked as a whole since the fix of [declared-enum-fails-after-another-source-is-dropped](../bugs/promise/declared-enum-fails-after-another-source-is-dropped.py). Earlier: [unknown-setting-of-postgres-is-called-unrecognized](../bugs/promise/unknown-setting-of-postgres-is-called-unrecognized.sql), [conflict-with-a-copy-is-called-a-duplicate-key](../bugs/promise/conflict-with-a-copy-is-called-a-duplicate-key.py). `CLEAR_ERRORS`, [corners-of-transactions-differ](../bugs/sql/corners-of-transactions-differ.sql) and [rare-statements-differ](../bugs/sql/rare-statements-differ.sql) passed. |
-| P73 | The same query on both. | not checked | Not checked as a whole since the fix of [inferred-parameter-takes-a-columns-collation](../bugs/wrong/inferred-parameter-takes-a-columns-collation.py). Earlier: [cursor-whose-order-needs-no-last-sort-keeps-its-zone](../bugs/sql/cursor-whose-order-needs-no-last-sort-keeps-its-zone.sql). After a change of zone, [some cursors](../docs/internals/sessions.md#settings-inside-a-statement) are refused, and some follow one of two plans that PostgreSQL may choose. |
+| P71 | The same query on both, once and as a view. | **broken** at `a9f0644d` | Open: [xml-cast-to-text-loses-its-declaration](../testing/bugs/promise/xml-cast-to-text-loses-its-declaration.py). |
+| P72 | Codes on both. Under faults, only classes 08, 40, 53, 57 and 58. | not checked | Not checked as a whole since the fix of [declared-enum-fails-after-another-source-is-dropped](../testing/bugs/promise/declared-enum-fails-after-another-source-is-dropped.py). Earlier: [unknown-setting-of-postgres-is-called-unrecognized](../testing/bugs/promise/unknown-setting-of-postgres-is-called-unrecognized.sql), [conflict-with-a-copy-is-called-a-duplicate-key](../testing/bugs/promise/conflict-with-a-copy-is-called-a-duplicate-key.py). `CLEAR_ERRORS`, [corners-of-transactions-differ](../testing/bugs/sql/corners-of-transactions-differ.sql) and [rare-statements-differ](../testing/bugs/sql/rare-statements-differ.sql) passed. |
+| P73 | The same query on both. | not checked | Not checked as a whole since the fix of [inferred-parameter-takes-a-columns-collation](../testing/bugs/wrong/inferred-parameter-takes-a-columns-collation.py). Earlier: [cursor-whose-order-needs-no-last-sort-keeps-its-zone](../testing/bugs/sql/cursor-whose-order-needs-no-last-sort-keeps-its-zone.sql). After a change of zone, [some cursors](../docs/internals/sessions.md#settings-inside-a-statement) are refused, and some follow one of two plans that PostgreSQL may choose. |
 
 ## Security
 
 | | a record must show | verdict | evidence |
 | --- | --- | --- | --- |
 | P74 | Probes, and the files' modes. | held at `1b7b3986` | `probes/guards`, `logins/*`. Backups' modes were not looked at. |
-| P75 | `42501` or 403 for the rest. | held at `270fa685` | `DefinitionsTest`, `RolesTest`; `probes/guards`; [grant-on-a-name-that-is-gone-opens-the-renamed-table](../bugs/security/grant-on-a-name-that-is-gone-opens-the-renamed-table.py), [old-backup-passes-grants-to-a-namesake](../bugs/security/old-backup-passes-grants-to-a-namesake.py). [rights](../testing/checker/probes/rights.py). |
-| P76 | No read that began after the answer succeeds, on a gateway that reaches the controller. | held at `6ce9422d` | `logins/*`, `pause:gateway@grants`; [old-backup-passes-grants-to-a-namesake](../bugs/security/old-backup-passes-grants-to-a-namesake.py). |
+| P75 | `42501` or 403 for the rest. | held at `270fa685` | `DefinitionsTest`, `RolesTest`; `probes/guards`; [grant-on-a-name-that-is-gone-opens-the-renamed-table](../testing/bugs/security/grant-on-a-name-that-is-gone-opens-the-renamed-table.py), [old-backup-passes-grants-to-a-namesake](../testing/bugs/security/old-backup-passes-grants-to-a-namesake.py). [rights](../testing/checker/probes/rights.py). |
+| P76 | No read that began after the answer succeeds, on a gateway that reaches the controller. | held at `6ce9422d` | `logins/*`, `pause:gateway@grants`; [old-backup-passes-grants-to-a-namesake](../testing/bugs/security/old-backup-passes-grants-to-a-namesake.py). |
 | P77 | Each refusal. | held at `8db6e915` | `probes/network`. |
 | P78 | A search of the logs for what was sent. | held at `1b7b3986` | `probes/guards`, with random bytes on a gateway's ports. |
 
@@ -204,23 +204,23 @@ Those bugs have pages in [bugs/](bugs). An earlier record, at `4070820b`, had br
 | | a record must show | verdict | evidence |
 | --- | --- | --- | --- |
 | P79 | Views stand still while all of a source's replicas lag. | held at `57597506` | In [lag-under-a-load](../testing/checker/probes/lag-under-a-load.py) no view showed a commit before a replica had replayed it. No client can see where a worker reads. |
-| P80 | The same checks, with a node's clock set wrong. | not checked | Not checked as a whole since the fix of [wild-clock-that-also-wrote-the-cluster-file-leaves-now-ahead](../bugs/hang/wild-clock-that-also-wrote-the-cluster-file-leaves-now-ahead.py), [clocks-that-are-all-wrong-leave-now-ahead](../bugs/hang/clocks-that-are-all-wrong-leave-now-ahead.py). |
-| P81 | No `40001` for them. | held at `9213e77c` | [query-string-that-reads-first-conflicts](../bugs/promise/query-string-that-reads-first-conflicts.py), [query-strings-on-one-row-conflict-with-each-other](../bugs/promise/query-strings-on-one-row-conflict-with-each-other.py), [big-pipeline-conflicts-at-a-failover](../bugs/promise/big-pipeline-conflicts-at-a-failover.py), [one-query-string-conflicts](../bugs/promise/one-query-string-conflicts.py), [pipeline-with-a-flush-conflicts](../bugs/promise/pipeline-with-a-flush-conflicts.py). Not tried: a pipeline that is too big for the gateway's free disk. [serializable-query-string-that-joins-first-conflicts](../bugs/promise/serializable-query-string-that-joins-first-conflicts.py), [pipeline-whose-commit-is-not-seen-conflicts-while-a-source-is-away](../bugs/promise/pipeline-whose-commit-is-not-seen-conflicts-while-a-source-is-away.py). The README lists a suspected exception. |
-| P82 | What is stored and shown afterwards, also after a retry. | held at `1b7b3986` | `transactions/replays`; [set-config-runs-before-a-row-needs-it](../bugs/sql/set-config-runs-before-a-row-needs-it.sql), [retry-forgets-set](../bugs/lost/retry-forgets-set.py), [chain-forgets-modes](../bugs/wrong/chain-forgets-modes.py). |
-| P83 | The same input on both. | held at `270fa685` | [copy-takes-input-that-postgres-refuses](../bugs/promise/copy-takes-input-that-postgres-refuses.py). It has the two kinds of input that differed among the 3,509 of [copy-inputs](../testing/checker/probes/copy-inputs.py), which has not been run since. |
-| P84 | P37, for the neighbours. | held at `d67da428` | 1.4 s at worst in three runs of `exploding-join` in [the benchmark](bugs/time-limits-at-full-load.md); [replacing-a-view-and-creating-its-dependent-kills-the-workers](../bugs/crash/replacing-a-view-and-creating-its-dependent-kills-the-workers.py). |
+| P80 | The same checks, with a node's clock set wrong. | not checked | Not checked as a whole since the fix of [wild-clock-that-also-wrote-the-cluster-file-leaves-now-ahead](../testing/bugs/hang/wild-clock-that-also-wrote-the-cluster-file-leaves-now-ahead.py), [clocks-that-are-all-wrong-leave-now-ahead](../testing/bugs/hang/clocks-that-are-all-wrong-leave-now-ahead.py). |
+| P81 | No `40001` for them. | held at `9213e77c` | [query-string-that-reads-first-conflicts](../testing/bugs/promise/query-string-that-reads-first-conflicts.py), [query-strings-on-one-row-conflict-with-each-other](../testing/bugs/promise/query-strings-on-one-row-conflict-with-each-other.py), [big-pipeline-conflicts-at-a-failover](../testing/bugs/promise/big-pipeline-conflicts-at-a-failover.py), [one-query-string-conflicts](../testing/bugs/promise/one-query-string-conflicts.py), [pipeline-with-a-flush-conflicts](../testing/bugs/promise/pipeline-with-a-flush-conflicts.py). Not tried: a pipeline that is too big for the gateway's free disk. [serializable-query-string-that-joins-first-conflicts](../testing/bugs/promise/serializable-query-string-that-joins-first-conflicts.py), [pipeline-whose-commit-is-not-seen-conflicts-while-a-source-is-away](../testing/bugs/promise/pipeline-whose-commit-is-not-seen-conflicts-while-a-source-is-away.py). The README lists a suspected exception. |
+| P82 | What is stored and shown afterwards, also after a retry. | held at `1b7b3986` | `transactions/replays`; [set-config-runs-before-a-row-needs-it](../testing/bugs/sql/set-config-runs-before-a-row-needs-it.sql), [retry-forgets-set](../testing/bugs/lost/retry-forgets-set.py), [chain-forgets-modes](../testing/bugs/wrong/chain-forgets-modes.py). |
+| P83 | The same input on both. | held at `270fa685` | [copy-takes-input-that-postgres-refuses](../testing/bugs/promise/copy-takes-input-that-postgres-refuses.py). It has the two kinds of input that differed among the 3,509 of [copy-inputs](../testing/checker/probes/copy-inputs.py), which has not been run since. |
+| P84 | P37, for the neighbours. | held at `d67da428` | 1.4 s at worst in three runs of `exploding-join` in [the benchmark](bugs/time-limits-at-full-load.md); [replacing-a-view-and-creating-its-dependent-kills-the-workers](../testing/bugs/crash/replacing-a-view-and-creating-its-dependent-kills-the-workers.py). |
 | P85 | The time until `57014`, and the next statement. | held at `270fa685` | [outages](../testing/checker/probes/outages.py): a timeout and a cancel of a query, a subscription, a read at a moment, DDL and a write. |
-| P86 | Probes on a small disk. | held at `2804d54c` | [full-disks](../testing/checker/probes/full-disks.py), with 100 MB free on each voter's file system. [dropped-table-frees-no-room-on-full-disks](../bugs/hang/dropped-table-frees-no-room-on-full-disks.py). |
-| P87 | Exit codes, and the cluster afterwards. | held at `302ee2ed` | [killed-backup-leaves-a-voter-paused](../bugs/promise/killed-backup-leaves-a-voter-paused.py), [restore-after-an-interrupted-drain-stops-every-store](../bugs/promise/restore-after-an-interrupted-drain-stops-every-store.py), [new-commands-on-a-running-old-release](../bugs/hang/new-commands-on-a-running-old-release.py), and the rest of [commands](../testing/checker/probes/commands.py) at `f5b19908`. |
+| P86 | Probes on a small disk. | held at `2804d54c` | [full-disks](../testing/checker/probes/full-disks.py), with 100 MB free on each voter's file system. [dropped-table-frees-no-room-on-full-disks](../testing/bugs/hang/dropped-table-frees-no-room-on-full-disks.py). |
+| P87 | Exit codes, and the cluster afterwards. | held at `302ee2ed` | [killed-backup-leaves-a-voter-paused](../testing/bugs/promise/killed-backup-leaves-a-voter-paused.py), [restore-after-an-interrupted-drain-stops-every-store](../testing/bugs/promise/restore-after-an-interrupted-drain-stops-every-store.py), [new-commands-on-a-running-old-release](../testing/bugs/hang/new-commands-on-a-running-old-release.py), and the rest of [commands](../testing/checker/probes/commands.py) at `f5b19908`. |
 | P88 | P10 and P13, with a short retention. | held at `a71dde28` | `behind-log`, with `source.retention_bytes=1MB`. |
-| P89 | Acknowledgements during an outage and a partition. | **broken** at `a9f0644d` | Open: [source-that-restarts-whole-waits-for-the-controller](../bugs/promise/source-that-restarts-whole-waits-for-the-controller.py). |
+| P89 | Acknowledgements during an outage and a partition. | **broken** at `a9f0644d` | Open: [source-that-restarts-whole-waits-for-the-controller](../testing/bugs/promise/source-that-restarts-whole-waits-for-the-controller.py). |
 | P90 | Probes. | held at `1b7b3986` | `probes/guards`, with a new password. |
 | P91 | Probes, and a search of the logs. | held at `270fa685` | [upstream](../testing/checker/probes/upstream.py), with 11 statements that fail; `postgres/crashes`. |
 | P92 | A view of ties, across takeovers. | held at `270fa685` | [lines-and-ties](../testing/checker/probes/lines-and-ties.py): 16 views, on one key range. |
-| P93 | Rates of commits. | **broken** at `95ab4a7b` | Open: [view-that-was-moved-out-slows-no-writer](../bugs/promise/view-that-was-moved-out-slows-no-writer.py). In [seven runs](bugs/long-step-released-the-throttle.md), writers were slowed in six, and no fill slowed them. But a slow view that was moved out of its group slowed no writer, and fell 54 s behind. |
-| P94 | P1, P10 and P13 across the upgrade. | not checked | Not checked as a whole since the fix of [upgrade-fails-a-view-with-a-subquery-deep-beside-a-null](../bugs/promise/upgrade-fails-a-view-with-a-subquery-deep-beside-a-null.py), [old-backup-passes-a-view-to-a-table-in-public](../bugs/wrong/old-backup-passes-a-view-to-a-table-in-public.py), [view-of-a-table-that-was-away-at-an-upgrade-stays-failed](../bugs/promise/view-of-a-table-that-was-away-at-an-upgrade-stays-failed.py). At `270fa685`, `upgrade` from 0.3.0 lost nothing through five kills. |
+| P93 | Rates of commits. | **broken** at `95ab4a7b` | Open: [view-that-was-moved-out-slows-no-writer](../testing/bugs/promise/view-that-was-moved-out-slows-no-writer.py). In [seven runs](bugs/long-step-released-the-throttle.md), writers were slowed in six, and no fill slowed them. But a slow view that was moved out of its group slowed no writer, and fell 54 s behind. |
+| P94 | P1, P10 and P13 across the upgrade. | not checked | Not checked as a whole since the fix of [upgrade-fails-a-view-with-a-subquery-deep-beside-a-null](../testing/bugs/promise/upgrade-fails-a-view-with-a-subquery-deep-beside-a-null.py), [old-backup-passes-a-view-to-a-table-in-public](../testing/bugs/wrong/old-backup-passes-a-view-to-a-table-in-public.py), [view-of-a-table-that-was-away-at-an-upgrade-stays-failed](../testing/bugs/promise/view-of-a-table-that-was-away-at-an-upgrade-stays-failed.py). At `270fa685`, `upgrade` from 0.3.0 lost nothing through five kills. |
 | P95 | A page with markup in its rows. | held at `38498c1a` | `ConsoleTest` in `e2e`, which opens a real cluster's console in Chromium. |
-| P96 | A query for orphans finds none. | held at `2d84ce52` | [transaction-that-writes-sees-orphans](../bugs/wrong/transaction-that-writes-sees-orphans.py). One view may lag behind the tables of its own source. |
+| P96 | A query for orphans finds none. | held at `2d84ce52` | [transaction-that-writes-sees-orphans](../testing/bugs/wrong/transaction-that-writes-sees-orphans.py). One view may lag behind the tables of its own source. |
 
 ## Streamed steps, copies and definitions
 
@@ -234,12 +234,12 @@ Most of these rest on the project's own tests, which the evidence names.
 | P100 | The copy begins once. | held at `3f2d09a2` | `CopySimulationTest`, `PostgresHarmTest`. |
 | P101 | P10 holds, and the lag is reported. | held at `3f2d09a2` | `CopySimulationTest`, `PostgresMigrationsTest`. |
 | P102 | Both refuse the same servers. A pooler is refused. | held at `3f2d09a2` | `LibpqTlsTest`, `LoginTest`. |
-| P103 | No hidden value in any answer or message. | held at `270fa685` | [hidden-rows](../testing/checker/probes/hidden-rows.py): 1,500 statements give the same with hidden rows and without. [`EXPLAIN`](../bugs/security/explain-counts-the-rows-that-a-plain-view-hides.py) broke it until `4397c7f6`. How long a statement takes was not compared. |
+| P103 | No hidden value in any answer or message. | held at `270fa685` | [hidden-rows](../testing/checker/probes/hidden-rows.py): 1,500 statements give the same with hidden rows and without. [`EXPLAIN`](../testing/bugs/security/explain-counts-the-rows-that-a-plain-view-hides.py) broke it until `4397c7f6`. How long a statement takes was not compared. |
 | P104 | No answer of the earlier view follows one of the later. | held at `3f2d09a2` | `RenamingSimulationTest`. |
 | P105 | `40001` otherwise. | held at `3f2d09a2` | `ReplacementsSimulationTest`. |
 | P106 | A warning, or no later use of the right. | held at `3f2d09a2` | `StaleCatalogSimulationTest`. |
-| P107 | The same rows from both. | held at `2ee9806f` | [Two replacements that would make a cycle](../bugs/promise/two-replacements-make-a-cycle-through-a-plain-view.py), `StoredQueriesTest`, `BackupTest`. |
-| P108 | The times at which each was granted and let go. | held at `270fa685` | [advisory-locks](../testing/checker/probes/advisory-locks.py). Earlier: [a gateway that was drained while cut off](../bugs/promise/drained-gateway-keeps-an-advisory-lock.py). |
+| P107 | The same rows from both. | held at `2ee9806f` | [Two replacements that would make a cycle](../testing/bugs/promise/two-replacements-make-a-cycle-through-a-plain-view.py), `StoredQueriesTest`, `BackupTest`. |
+| P108 | The times at which each was granted and let go. | held at `270fa685` | [advisory-locks](../testing/checker/probes/advisory-locks.py). Earlier: [a gateway that was drained while cut off](../testing/bugs/promise/drained-gateway-keeps-an-advisory-lock.py). |
 | P109 | What each role's `pg_stat_activity` shows. | held at `4ad3b668` | `ActivityTest`. |
 | P110 | No answer of the earlier definition follows its replacement. | held at `4ad3b668` | `RenamingSimulationTest`. |
 | P111 | No error and no new start among their answers. | held at `270fa685` | [swaps](../testing/checker/probes/swaps.py), for a view that the same transaction made. Its name never passes to another view, so P104 does not apply. |
@@ -253,10 +253,10 @@ Most of these rest on the project's own tests, which the evidence names.
 | --- | --- | --- | --- |
 | P115 | The table, recomputed at the frontier that the same snapshot has. | held at `270fa685` | `EXACT` with `--sinks`; `sinks/lose-commits`; [sink-loads](../testing/checker/probes/sink-loads.py), [sink-tables](../testing/checker/probes/sink-tables.py). That a change is an `UPDATE` was not looked at. |
 | P116 | Each transaction's records, and their sum recomputed. | held at `270fa685` | `SENT_ONCE`, `EXACT`, on one broker and three partitions. At `43502e05` one transaction committed without its progress, which `658ba706` fixed. That race is rare, and has no script. |
-| P117 | No frontier with a repeated key is in the target, and the sink says why. | held at `270fa685` | One of the standing sinks; [sink-tables](../testing/checker/probes/sink-tables.py). [A repair](../bugs/wrong/sink-that-repairs-its-table-drops-a-repeated-key.py) broke it until `485ae7b7`. |
+| P117 | No frontier with a repeated key is in the target, and the sink says why. | held at `270fa685` | One of the standing sinks; [sink-tables](../testing/checker/probes/sink-tables.py). [A repair](../testing/bugs/wrong/sink-that-repairs-its-table-drops-a-repeated-key.py) broke it until `485ae7b7`. |
 | P118 | `freshet.sinks` while the targets are dead, and the targets afterwards. | held at `270fa685` | `SAYS_WHY` and `RECOVERS` in `sinks/restart-targets`. Only tables were tried without the history. |
 | P119 | P115 and P116, while a stale holder reaches the target. | held at `270fa685` | `sinks/isolate-holder`, `sinks/pause-holder`; [sink-restores](../testing/checker/probes/sink-restores.py), for a table. No topic was passed to a restored cluster. |
-| P120 | Refusals, and a search for the password. | held at `270fa685` | [sink-restores](../testing/checker/probes/sink-restores.py), for tables. [A namesake of a sink's table](../bugs/lost/sink-empties-a-table-that-took-its-targets-name.py) lost its rows until `2f4046ff`. |
+| P120 | Refusals, and a search for the password. | held at `270fa685` | [sink-restores](../testing/checker/probes/sink-restores.py), for tables. [A namesake of a sink's table](../testing/bugs/lost/sink-empties-a-table-that-took-its-targets-name.py) lost its rows until `2f4046ff`. |
 
 ## Sick and lost machines, and upgrades
 
@@ -267,7 +267,7 @@ Most of these rest on the project's own tests, which the evidence names.
 | P123 | P1 to P13 and P32, through the next release's `restart`. | held at `270fa685` | `upgrade/halfway`, `/go-back` and `/pause-at-raise`. Times were not judged. |
 | P124 | Every view against PostgreSQL, and the folders' stamps. | held at `270fa685` | [meanings](../testing/checker/probes/meanings.py); `upgrade/go-back`. At `43502e05`: `upgrade/kill-all-at-raise`. |
 | P125 | Every view, sink and subscriber against the view's query. | held at `270fa685` | [meanings](../testing/checker/probes/meanings.py), on 104 views. Only `UpgradeTest` checks that other views are not computed again. |
-| P126 | The earlier build's commands, and the nodes' pids. | held at `270fa685` | [meanings](../testing/checker/probes/meanings.py), for commands. [A restore](../bugs/wrong/restore-forgets-the-clusters-version.py) broke it until `d665642e`. |
+| P126 | The earlier build's commands, and the nodes' pids. | held at `270fa685` | [meanings](../testing/checker/probes/meanings.py), for commands. [A restore](../testing/bugs/wrong/restore-forgets-the-clusters-version.py) broke it until `d665642e`. |
 
 ## Against release 0.3.0
 
@@ -297,14 +297,14 @@ Each is `testing/checker/run --scale 0 --untimed` with these faults, unless it g
 | `a71dde28` | `--scale 0`, with times: seven blows on leaders, a worker and a gateway, `lag-all` and `partition` | Passed |
 | `a71dde28` | `'transactions/*' 'migrations/*' 'logins/*' 'impatience/*' kill-all zombie`, and `probes/views`, `/refusals` and `/guards` | Passed |
 | `a71dde28` | `behind-log`, with `source.retention_seconds=20` and `source.retention_bytes=1MB`, and `source-amnesia store-amnesia restore-stores` | Passed |
-| `a71dde28` | The three [probes](../testing/checker/README.md#promises), and `bugs/holds/power-loss-under-load.py` | Passed |
+| `a71dde28` | The three [probes](../testing/checker/README.md#promises), and `testing/bugs/holds/power-loss-under-load.py` | Passed |
 | `a50a77ca` | `disks/old-store disks/rot spills/view-cursor replace-view controller-outage kill:source-leader@big-transaction pause:gateway@grants` | Passed |
 | `57597506` | `--scale 0.02 three-failures kill-all kill:worker@replace`, and the three probes | Passed |
-| `42bca391` | `bugs/run` on 185 scripts. Those in `timed`, those that cut power and those that need an earlier release were left out. | 180 were ok. The other five are open. |
+| `42bca391` | `testing/bugs/run` on 185 scripts. Those in `timed`, those that cut power and those that need an earlier release were left out. | 180 were ok. The other five are open. |
 | `00ad7365` | `kill-all '*-amnesia' restore-stores rolling-restart disks/old-store` | The first five passed, and `rolling-restart` failed as P64 says. A time limit ended the run in the last, before its final checks. |
 | `00ad7365` | `'transactions/*' 'migrations/*' impatience/hang-up` | Each passed. A time limit ended the run before its later trials and its final checks. |
 | `00ad7365` | `--scale 0.02 three-failures kill:worker@replace controller-outage replace-voter` | Passed |
-| `00ad7365` | `bugs/run` on `xact-status-says-committed-for-an-abandoned-replacement`, and new views over a source that is cut off | Passed |
+| `00ad7365` | `testing/bugs/run` on `xact-status-says-committed-for-an-abandoned-replacement`, and new views over a source that is cut off | Passed |
 | `f5b19908` | `--scale 0.04 --random 3600`, with the seed 883761034 | Passed: 129 faults, and 4 at checkpoints that were not dealt. The median memory of each ten minutes was 16 to 23 GB, and the disk about 3 GB from the third on. |
 | `f5b19908` | `--postgres --hold`, and five of `'postgres/*'` | Passed |
 | `f5b19908` | `--postgres` | `freshet status` took 3.9 s, at a load of about 120. After four faults the checker failed, since a status named no leader of the controller, and made no final checks. |
@@ -313,25 +313,25 @@ Each is `testing/checker/run --scale 0 --untimed` with these faults, unless it g
 | `38498c1a` | `--scale 0.02 kill-all empty-disk:replica old-copy:source-leader kill:worker@replace partition restore-stores` | Passed |
 | `38498c1a` | `transactions/read-then-write transactions/replays migrations/copy-and-drop impatience/hang-up source-amnesia resize/shards` | Passed |
 | `38498c1a` | `--postgres promotion kill:decoder postgres/renamings kill-all`, and `ConsoleTest` | Passed |
-| `446a052f` | `bugs/run` on 16 scripts of fixed bugs: those of P6, P45, P63, P64, P68, P72, P83 and P87, and the first of P81 | All were ok. |
+| `446a052f` | `testing/bugs/run` on 16 scripts of fixed bugs: those of P6, P45, P63, P64, P68, P72, P83 and P87, and the first of P81 | All were ok. |
 | `a9f0644d` | `--scale 0.02 kill-all empty-disk:replica old-copy:source-leader kill:worker@replace partition restore-stores` | Passed |
 | `a9f0644d` | `transactions/read-then-write transactions/replays migrations/copy-and-drop impatience/hang-up source-amnesia resize/shards` | Passed |
 | `a9f0644d` | `--postgres`, and `--postgres promotion kill:decoder postgres/renamings kill-all` | No wrong answer. Both failed `FRESH` and `STATUS_ANSWERS`, at a load of about 150: a subscriber waited up to 3.4 s, and `freshet status` took up to 10.1 s. |
-| `2804d54c` | `bugs/run` on `dropped-table-frees-no-room-on-full-disks`, and on the cursors of P73 | The first was ok. The cursors differed. |
+| `2804d54c` | `testing/bugs/run` on `dropped-table-frees-no-room-on-full-disks`, and on the cursors of P73 | The first was ok. The cursors differed. |
 | `890bf751` | `--scale 0.02 kill-all empty-disk:source-leader old-copy:store-leader pause:controller-leader@replace partition restore-stores` | Passed |
 | `890bf751` | The 134 scripts that showed the bugs of `6086a119` | 133 were ok. One did not reach its question, since transactions are no longer spooled as it expects. |
 | `890bf751` | `--postgres` | No wrong answer. `freshet status` took up to 4.9 s, at a load of about 100. |
 | `890bf751` | `'transactions/*' 'logins/*' 'impatience/*' probes/views`, and two migrations | Each passed. A time limit ended both runs before their later trials and their final checks. |
-| `890bf751` | Six runs of 100 to 130 s of a separate load, whose 21,800 commits were replayed on PostgreSQL. It has savepoints, upserts, replacements and `ALTER TABLE`, under overlapping faults, `apply`, `restore` and `restart`. | None wrong among 42,000 recomputed answers. One query string conflicted, which [has been fixed](../bugs/promise/query-string-that-reads-first-conflicts.py). |
+| `890bf751` | Six runs of 100 to 130 s of a separate load, whose 21,800 commits were replayed on PostgreSQL. It has savepoints, upserts, replacements and `ALTER TABLE`, under overlapping faults, `apply`, `restore` and `restart`. | None wrong among 42,000 recomputed answers. One query string conflicted, which [has been fixed](../testing/bugs/promise/query-string-that-reads-first-conflicts.py). |
 | `9b7d2ac5` | `source-amnesia zombie flip-bits:source-leader kill:source-leader@big-transaction pause:gateway@grants` | Passed |
 | `9b7d2ac5` | `--postgres --hold promotion pause:controller-leader postgres/crashes postgres/renamings` | No wrong answer. `freshet status` once took 4.9 s, at a load of about 90. |
 | `1b7b3986` | `restore-cluster impatience/fetch-timeout`, and `'probes/*'` but for `network` | Passed |
 | `1b7b3986` | `'migrations/*' transactions/replays` | Each passed. A time limit ended the run before its final checks. |
 | `6ce9422d` | `transactions/read-then-write transactions/change-nothing store-amnesia kill-all` | Passed |
 | `6ce9422d` | `--postgres promotion kill:decoder kill:controller-leader pause:controller-leader kill-all` | No wrong answer. It failed `FRESH` and `STATUS_ANSWERS`, at a load of about 85: a subscriber waited 3.4 s while the controller's leader was dead, and `freshet status` took up to 10.4 s. |
-| `6ce9422d` | `bugs/run` on 12 scripts | The six of fixed bugs were ok. Four failed as P9, P45, P61 and P87 say, and those of P59 and P68 failed until `2d84ce52`. |
+| `6ce9422d` | `testing/bugs/run` on 12 scripts | The six of fixed bugs were ok. Four failed as P9, P45, P61 and P87 say, and those of P59 and P68 failed until `2d84ce52`. |
 | `b08bd3f8` | The separate load for 70 s, with bad disks and `apply` | Passed |
-| `2d84ce52` | `bugs/run` on 9 scripts | Seven were ok. The others failed as P43 and P61 say. |
+| `2d84ce52` | `testing/bugs/run` on 9 scripts | Seven were ok. The others failed as P43 and P61 say. |
 | `c253b8b1` | 60 of the 134 scripts that showed the bugs of `6086a119`: those of lost data and security, and most of wrong answers | 58 were ok, and one was not reached, as before. In `power-loss-after-a-spill-loses-the-source`, `up` once had not returned after 40 s, at a load of about 115, though the source's nodes were ready. |
 | `c253b8b1` | An hour of random faults, with the seed 311787235 | Passed: 130 faults, and 5 that were not dealt. |
 | `768a6029` | Ten faults at full load, with times | No wrong answer. Views were 1.76 s behind at worst, and writers waited 0.88 s. `freshet status` once took 3.2 s. |
@@ -343,7 +343,7 @@ Each is `testing/checker/run --scale 0 --untimed` with these faults, unless it g
 | `f0bb6236` | A separate load in three runs: 77 overlapping faults, 34,555 acknowledged writes and 92,270 recomputed answers | Passed |
 | `f0bb6236` | Another over one PostgreSQL source, in five runs: 82 faults, 142,000 commits and 302,000 answers | Passed |
 | `f0bb6236` | `--scale 0.02` with times and eight faults, `three-failures` and `kill-all` among them, and `--postgres promotion kill:decoder` | Passed |
-| `f0bb6236` | Scripts that race DDL with transactions, and store values that can't be held | 20 bugs showed, most with no fault. Each has a script in [bugs/](../bugs), and is fixed. |
+| `f0bb6236` | Scripts that race DDL with transactions, and store values that can't be held | 20 bugs showed, most with no fault. Each has a script in [bugs/](../testing/bugs), and is fixed. |
 | `983a9cb1` | The first of those loads for 110 s: 21 faults, 7,321 acknowledged writes and 19,324 recomputed answers | Passed |
 | `7e3b1e53` | `--scale 0.02` with 11 faults, `source-amnesia`, `store-amnesia` and `kill-all` among them | Passed |
 | `30f8e0eb` | A holder, a store's leader and a gateway, each killed and paused `@streamed-step` | Passed on a quiet machine. On a busy one, `freshet status` had once taken 3.85 s. |

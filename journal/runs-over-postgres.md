@@ -20,7 +20,7 @@ with `fsync` on, each with an asynchronous standby. Each column is one run.
 With 16 cores or more, the benchmark gives half of them to the servers that it starts. At full size they need more: in one run with the hold at `36dcdb0e`, on 32 cores of a busy host, they made 20,700 of
 40,000 commits a second. Freshness was 438 ms at p99 and 768 at worst. [The journal](postgres-speed.md#full-size-with-the-hold) has the command.
 
-The first copy of 20 million rows (1.7 GB) takes 11 to 13 s and 120 CPU seconds on that machine, where four `COPY` sessions take 5 s (`bugs/timed/first-copy-is-slow.py`). It takes 19 s on a virtual machine
+The first copy of 20 million rows (1.7 GB) takes 11 to 13 s and 120 CPU seconds on that machine, where four `COPY` sessions take 5 s (`testing/bugs/timed/first-copy-is-slow.py`). It takes 19 s on a virtual machine
 whose memory has never been touched, and 23 s if the cluster has only 24 GB.
 
 Without the hold on separate machines, the 300 views over several sources stood still for the whole run and named the remedy.
@@ -75,4 +75,4 @@ on loopback and `fsync` off. The figures are the worst freshness of any view.
 ## A big transaction
 
 An `UPDATE` of 3 million rows that takes the server 12 s shows about 8 s after its commit, on a busy machine, and the source's other views fall as far behind. A subscription of PostgreSQL's own takes 20 s.
-That is `bugs/timed/big-update-puts-a-postgres-source-behind.py` at `7c618d17`, in two runs on 32 quiet cores. [The journal](postgres-big-transactions.md) has more.
+That is `testing/bugs/timed/big-update-puts-a-postgres-source-behind.py` at `7c618d17`, in two runs on 32 quiet cores. [The journal](postgres-big-transactions.md) has more.

@@ -1,6 +1,6 @@
 """Records the controller's log of a random history on earlier releases, and what each makes of it, for EarlierLogsTest.
 
-    ./check EarlierLogsTest && RELEASES=0.2.0,0.3.0 SEED=1 bugs/run scripts/keep_logs.py
+    ./check EarlierLogsTest && RELEASES=0.2.0,0.3.0 SEED=1 testing/bugs/run scripts/keep_logs.py
 
 The history runs on each of RELEASES in turn. The log is kept as each of them left and read it, and the last also as every later release reads it.
 """

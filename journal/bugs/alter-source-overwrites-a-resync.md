@@ -1,6 +1,6 @@
 # ALTER SOURCE ... SET overwrote a RESYNC
 
-A tester suspected it. `bugs/lost/alter-source-overwrites-a-resync.py` then confirmed it.
+A tester suspected it. `testing/bugs/lost/alter-source-overwrites-a-resync.py` then confirmed it.
 
 **How it showed.** A `SET` waited for its server while a `RESYNC` was acknowledged. The `SET` then put back the older count of resyncs, and the source took a third snapshot.
 By the code, a follower that had not yet seen the `RESYNC` would have lost it, and a `RESYNC` could likewise undo a `SET`. The script shows neither of those.

@@ -6,4 +6,4 @@
 
 **Fix.** A rollback ends the savepoints before it copies the modes, and a block that has lost its work goes back to those of its `BEGIN`.
 
-**Test.** `RestoredSessionsTest.aChainLosesTheModesThatWereUndone`, and `bugs/promise/chained-block-keeps-an-undone-read-only.py`.
+**Test.** `RestoredSessionsTest.aChainLosesTheModesThatWereUndone`, and `testing/bugs/promise/chained-block-keeps-an-undone-read-only.py`.

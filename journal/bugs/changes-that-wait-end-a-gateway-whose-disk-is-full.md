@@ -1,6 +1,6 @@
 # Changes that wait ended a gateway whose disk was full
 
-**Found by** the developer, by reading [the fix for a view's own rows](reading-a-view-ends-a-gateway-whose-disk-is-nearly-full.md). `bugs/crash/changes-that-wait-end-a-gateway-whose-disk-is-full.py` then showed it.
+**Found by** the developer, by reading [the fix for a view's own rows](reading-a-view-ends-a-gateway-whose-disk-is-nearly-full.md). `testing/bugs/crash/changes-that-wait-end-a-gateway-whose-disk-is-full.py` then showed it.
 
 **How it showed.** A gateway with little free disk stopped once a slow sink's changes, or those behind a long transaction, outgrew their memory.
 

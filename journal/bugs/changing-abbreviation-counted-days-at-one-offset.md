@@ -7,7 +7,7 @@
 
 **Fix.** They ask `TimeZones.calendarNamed`, which gives the region for such a word.
 
-**Test.** `sessions.sql`, which `SessionsTest` sends to both servers, and `bugs/sql/changing-abbreviation-counts-days-at-one-offset.sql`, in which two statements differed before.
+**Test.** `sessions.sql`, which `SessionsTest` sends to both servers, and `testing/bugs/sql/changing-abbreviation-counts-days-at-one-offset.sql`, in which two statements differed before.
 
 **Cost.** Not timed. A tester found that `WAT` in Windhoek was right before, and is now an hour off. It was the only such pair among 582, and the fix mends dozens, so it stays.
 
@@ -15,7 +15,7 @@
 
 **How it showed.** Of 1,093 combinations of a zone and a word, 33 still differ. They look like differences between the two servers' zone data: zones that one of them links to another, `GMT` in Dublin,
 `WAT` in Windhoek, `WET` and `WEST` in Luxembourg, and `ChST`. Joda's data, which has the abbreviations, keeps neither the separate histories nor negative daylight saving, so it can't tell these cases.
-`bugs/sql/abbreviation-follows-other-zone-data.sql` shows the one in Dublin.
+`testing/bugs/sql/abbreviation-follows-other-zone-data.sql` shows the one in Dublin.
 
 **Options.** Shipping compiled zone files would be a third copy of the rules, and would still match only one way of compiling them: conda-forge's
 PostgreSQL has no early histories, and Joda's data has them. So there is no one answer to follow for most of these pairs.

@@ -1,6 +1,6 @@
 # Clusters that a release had broken could not start
 
-**How it showed.** The developer broke clusters with `6086a119`, as the scripts in `bugs/crash` do, and started each with this build on the same 6 GB plan.
+**How it showed.** The developer broke clusters with `6086a119`, as the scripts in `testing/bugs/crash` do, and started each with this build on the same 6 GB plan.
 
 | broken by | at first | now |
 | --- | --- | --- |

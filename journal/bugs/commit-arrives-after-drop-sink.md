@@ -1,6 +1,6 @@
 # A commit took effect after a drop that could not log in
 
-**Found by** a model testing [an earlier fix](sink-writes-after-its-drop.md). `bugs/lost/commit-arrives-after-drop-sink-when-the-login-is-refused.py`.
+**Found by** a model testing [an earlier fix](sink-writes-after-its-drop.md). `testing/bugs/lost/commit-arrives-after-drop-sink-when-the-login-is-refused.py`.
 
 **How it showed.** The sink's role had lost its login, which is a usual reason to drop a sink. The holder's `COMMIT` was waiting for a lock, and changed the table after `DROP SINK` had returned.
 

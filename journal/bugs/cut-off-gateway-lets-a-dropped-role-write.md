@@ -11,4 +11,4 @@ A warning [turned out not to be enough](cut-off-gateway-honours-a-right-that-is-
 
 **Cost.** While a gateway is down, each such statement takes 5 s.
 
-**Test.** `StaleCatalogSimulationTest.takingRightsWaitsForEveryGatewayAndNamesThoseThatItMissed`, and `bugs/security/cut-off-gateway-lets-a-dropped-role-write.py`.
+**Test.** `StaleCatalogSimulationTest.takingRightsWaitsForEveryGatewayAndNamesThoseThatItMissed`, and `testing/bugs/security/cut-off-gateway-lets-a-dropped-role-write.py`.

@@ -12,4 +12,4 @@ One reading means that a column has decided, or that the enums are alike. Severa
 
 Choosing by the sources that a statement reads was rejected: a join of both would be refused even where the parameter meets a column.
 
-**Test.** `EnumParametersTest`, and `bugs/promise/declared-enum-fails-after-another-source-is-dropped.py`.
+**Test.** `EnumParametersTest`, and `testing/bugs/promise/declared-enum-fails-after-another-source-is-dropped.py`.

@@ -13,7 +13,7 @@ If no column has the enum any more, the statement gives `0A000`. If the newer en
 The first version also matched the old and the new parameter by ids. The test showed that this fails after the type is renamed, since two sources' enums that look the same share a plan, ids and all.
 The second looked for the name in every source. The test showed that an enum whose last column was dropped then took another source's labels.
 
-**Test.** `PostgresMigrationsTest.aDeclaredEnumThatMeetsNoColumnTakesTheLabelsOfItsOwnSource`, seen failing without the fix, and `bugs/wrong/declared-enum-parameter-keeps-its-old-labels.py`.
+**Test.** `PostgresMigrationsTest.aDeclaredEnumThatMeetsNoColumnTakesTheLabelsOfItsOwnSource`, seen failing without the fix, and `testing/bugs/wrong/declared-enum-parameter-keeps-its-old-labels.py`.
 
 **Cost.** A search of the followed columns for each declared enum, once for each session and catalog. It was not timed. PostgreSQL goes on with an enum that has lost its last column, and Freshet now refuses it.
 Where two sources have different enums of one name, a parameter that is declared by OID and meets no column is still the first one's.

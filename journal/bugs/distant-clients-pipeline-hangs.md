@@ -10,5 +10,5 @@ in which it could close unseen. So after a silence of 150 ms or more the probes 
 
 Counting unacknowledged segments was rejected: TCP merges them when it sends them again, so a cut-off client would pass for one that answers.
 
-**Test:** `PresenceTest`, at round trips from 2 ms to 2.5 s, and `bugs/hang/distant-clients-pipeline-hangs.py`.
+**Test:** `PresenceTest`, at round trips from 2 ms to 2.5 s, and `testing/bugs/hang/distant-clients-pipeline-hangs.py`.
 **Cost:** the first commit of such a pipeline waits one round trip, or two if that is over 150 ms. The next ones don't wait.

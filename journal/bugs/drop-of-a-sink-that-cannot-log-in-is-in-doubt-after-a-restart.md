@@ -1,6 +1,6 @@
 # The drop of a sink that can't log in is in doubt after a restart
 
-Open. It is a cost of [an earlier fix](repeated-stop-succeeds-while-a-commit-is-on-its-way.md), whose page has its finder. `bugs/promise/drop-of-a-sink-that-cannot-log-in-is-in-doubt-after-a-restart.py`.
+Open. It is a cost of [an earlier fix](repeated-stop-succeeds-while-a-commit-is-on-its-way.md), whose page has its finder. `testing/bugs/promise/drop-of-a-sink-that-cannot-log-in-is-in-doubt-after-a-restart.py`.
 
 **How it shows.** `DROP SINK` takes effect but gives `40003`, though no commit is on its way. A new sink works, and ends the doubt.
 

@@ -11,7 +11,7 @@ to the source's role, which took that from the first installer. `REASSIGN OWNED`
 
 **Failed attempts.** None. A grant by name was rejected, since it keeps its role from being dropped.
 
-**Test.** Two in `HoldTest`, which gave 42501 before, and `bugs/promise/hold-fails-the-applications-commits-once-its-owner-changes.py`.
+**Test.** Two in `HoldTest`, which gave 42501 before, and `testing/bugs/promise/hold-fails-the-applications-commits-once-its-owner-changes.py`.
 
 **Cost.** A subtransaction that writes nothing, in each commit that sets the trigger off. It was not timed. After such a `REASSIGN OWNED` the hold has no effect until it is removed and installed again.
 

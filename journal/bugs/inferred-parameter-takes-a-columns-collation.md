@@ -12,4 +12,4 @@ The same went for arrays, and for the database's collation that `citext` and `js
 and two of them never mix. A parameter that is passed on without an operation, in a select list or under a subscript, takes the default collation there.
 Declared parameters lacked that.
 
-**Test.** `EvaluationTest`, `bugs/lost/parameter-takes-its-target-columns-collation.py` and `bugs/wrong/inferred-parameter-takes-a-columns-collation.py`.
+**Test.** `EvaluationTest`, `testing/bugs/lost/parameter-takes-its-target-columns-collation.py` and `testing/bugs/wrong/inferred-parameter-takes-a-columns-collation.py`.

@@ -1,6 +1,6 @@
 # A plain view or function meant something else than in PostgreSQL
 
-Found by a model testing SQL beside PostgreSQL. The scripts are in `bugs/sql`, and [the design](../inlining.md) has its own page.
+Found by a model testing SQL beside PostgreSQL. The scripts are in `testing/bugs/sql`, and [the design](../inlining.md) has its own page.
 
 | Script | Cause | Fix |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # A sink's load deleted rows that no sink wrote
 
-**Found by** a model testing [the surveys](../sink-surveys.md). `bugs/lost/upgrade-deletes-a-users-rows-from-a-sinks-table.py`, `sink-empties-a-partition-that-is-attached.py` and
+**Found by** a model testing [the surveys](../sink-surveys.md). `testing/bugs/lost/upgrade-deletes-a-users-rows-from-a-sinks-table.py`, `sink-empties-a-partition-that-is-attached.py` and
 `start-empties-a-table-that-was-reused-while-an-old-sink-was-stopped.py`. The finder's scripts were lost, and these were written from their titles.
 
 **How it showed.** Rows that a user had added beside a sink of 0.4.0 vanished at the upgrade. So did those of an attached partition, and of a table that was refilled while 0.4.0 had its sink stopped.

@@ -1,6 +1,6 @@
 # More partitions made a sink delete live keys
 
-**Found by** a model testing the sinks. `bugs/wrong/more-partitions-make-a-sink-delete-live-keys.py`.
+**Found by** a model testing the sinks. `testing/bugs/wrong/more-partitions-make-a-sink-delete-live-keys.py`.
 
 **How it showed.** After a topic got more partitions, each key that moved had a value in one and a tombstone in another, in one transaction. A consumer that read the tombstone last dropped the row.
 

@@ -1,6 +1,6 @@
 # A new sink deleted a user's rows and records
 
-**Found by** a model testing the sinks. `bugs/lost/new-sink-empties-a-table-that-once-had-a-sink.py` and `new-sink-deletes-others-records-from-a-topic-that-once-had-a-sink.py`.
+**Found by** a model testing the sinks. `testing/bugs/lost/new-sink-empties-a-table-that-once-had-a-sink.py` and `new-sink-deletes-others-records-from-a-topic-that-once-had-a-sink.py`.
 
 **How it showed.** A sink was dropped, and its table or topic was put to other use. A new sink took it without a word, and deleted all that was there.
 

@@ -1,7 +1,7 @@
 # A new sink guessed wrongly whose the rows of a table of 0.4.0 were
 
-**Found by** a model testing [the written keys](../sink-written-keys.md). `bugs/lost/new-sink-deletes-a-users-row-from-a-table-of-the-last-release.py` and
-`bugs/hang/sink-disowns-a-row-whose-own-column-was-set-under-the-last-release.py`.
+**Found by** a model testing [the written keys](../sink-written-keys.md). `testing/bugs/lost/new-sink-deletes-a-users-row-from-a-table-of-the-last-release.py` and
+`testing/bugs/hang/sink-disowns-a-row-whose-own-column-was-set-under-the-last-release.py`.
 
 **How it showed.** A sink that was made again deleted a user's row, or stopped at one of its forerunner's.
 

@@ -1,6 +1,6 @@
 # A new sink refused a table that 0.4.0 had written
 
-**Found by** a model testing [the surveys](../sink-surveys.md), which caused it. `bugs/promise/new-sink-refuses-a-table-that-an-old-release-wrote.py`.
+**Found by** a model testing [the surveys](../sink-surveys.md), which caused it. `testing/bugs/promise/new-sink-refuses-a-table-that-an-old-release-wrote.py`.
 
 **How it showed.** After `VACUUM FULL`, a wider type, or an update of the user's own column, `CREATE SINK` said that no sink had written the rows.
 

@@ -1,6 +1,6 @@
 # A role was stopped by another's written keys
 
-**Found by** a model testing [the written keys](../sink-written-keys.md), which caused it. `bugs/hang/next-role-is-stopped-by-the-last-ones-written-keys.py`.
+**Found by** a model testing [the written keys](../sink-written-keys.md), which caused it. `testing/bugs/hang/next-role-is-stopped-by-the-last-ones-written-keys.py`.
 
 **How it showed.** A sink that was made again under another role waited for good, with "permission denied".
 

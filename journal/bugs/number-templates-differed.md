@@ -10,7 +10,7 @@ Its `to_char` ends at the first place for which it has no character, and it refu
 
 **Attempts that failed.** The first refused all text that PostgreSQL reads differently, which took away plain uses of `FM` with a comma. Another moved the trailing sign to the template's last place, which lost it for a `float4` with fewer digits than places.
 
-**Test.** `sessions.sql`, which `SessionsTest` sends to both servers, and `bugs/sql/number-templates-differ.sql`, in which three of those four statements differed before.
+**Test.** `sessions.sql`, which `SessionsTest` sends to both servers, and `testing/bugs/sql/number-templates-differ.sql`, in which three of those four statements differed before.
 Of 21,538 random calls afterwards, none differed, 15,230 agreed and the rest were refused. Release 0.2.0 refuses all but 41 of those too, and answers 39 of the 41 wrongly.
 
 **Cost.** Not timed. The other two, such as `to_number(' 0.000', 'FM9 0D900')`, were right and are now refused.

@@ -25,7 +25,7 @@ In one run of ten scripts side by side, its first `INSERT` failed for 60 s. The 
 
 libfaketime makes a semaphore and a file in `/dev/shm`, named by the process's id. Each script has process ids of its own, but all shared that folder. A process that finds the file without the semaphore exits at once, with
 `shm_open failed: File exists`. That was seen by making the state by hand, and once in 60 races of two processes with one id. The folder still had a half-made pair from the minutes of the failed run. A new source waits for all three of its voters,
-and these scripts start each node once and discard its output. With one voter left out, `CREATE TABLE` worked and every `INSERT` got `57P03`. `bugs/runner.py` now gives each script its own `/dev/shm`.
+and these scripts start each node once and discard its output. With one voter left out, `CREATE TABLE` worked and every `INSERT` got `57P03`. `testing/bugs/runner.py` now gives each script its own `/dev/shm`.
 
 Wrong guesses: `to_timestamp` and the wild clock itself do no harm. 147 simulated foundings, with late starts and pauses of every node, all took their first writes. With four such clusters on four busy cores,
 it was `CREATE TABLE` that failed, as the controller could keep no leader.

@@ -11,6 +11,6 @@ That only decides whether to wait before a rerun, so it changes nothing that is 
 
 **Rejected.** Waiting only when the inbox is full: a slow network hides the COMMIT just as well.
 
-**Test.** `ReadsAtThePrimarySimulationTest.soDoesAPipelineWhoseCommitIsHardToSee`, seen failing without the fix, the test after it, and `bugs/promise/pipeline-whose-commit-is-not-seen-conflicts-while-a-source-is-away.py`.
+**Test.** `ReadsAtThePrimarySimulationTest.soDoesAPipelineWhoseCommitIsHardToSee`, seen failing without the fix, the test after it, and `testing/bugs/promise/pipeline-whose-commit-is-not-seen-conflicts-while-a-source-is-away.py`.
 
 **Cost.** A long pipeline that turns out to leave its block open also waits, and gives `57P03` after 5 s in place of `40001` at once.

@@ -15,6 +15,6 @@
 
 `CREATE SOURCE` also logs in for replication, where it used to read `rolreplication`. That refuses a URL that can't replicate, and accepts a role that has the right in another way, as on Amazon RDS.
 
-**Test.** `LoginTest`, and `bugs/promise/pooler-url-breaks-the-applications-sessions.py` with PgBouncer 1.18.
+**Test.** `LoginTest`, and `testing/bugs/promise/pooler-url-breaks-the-applications-sessions.py` with PgBouncer 1.18.
 
 **Cost.** A pooler in session mode is refused too.

@@ -8,7 +8,7 @@ Found by a tester.
 
 **Fix.** `Shape.declarationFor`. A type that would still be inferred is declared as it is. One whose column has changed, such as `text` to `citext`, is declared by its OID alone, as a client would, and so takes its collation from the statement. No attempt failed.
 
-**Test.** `PostgresMigrationsTest.aPreparedStatementKeepsItsCollationWhenColumnsChangeTheirTypes`, seen failing without the fix, and `bugs/promise/prepared-statement-with-text-fails-after-a-column-is-widened.py`.
+**Test.** `PostgresMigrationsTest.aPreparedStatementKeepsItsCollationWhenColumnsChangeTheirTypes`, seen failing without the fix, and `testing/bugs/promise/prepared-statement-with-text-fails-after-a-column-is-widened.py`.
 
 **Cost.** None for a statement whose types have not changed.
 

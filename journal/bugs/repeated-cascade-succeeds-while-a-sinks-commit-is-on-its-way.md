@@ -1,6 +1,6 @@
 # A repeated cascade succeeded while a sink's commit was on its way
 
-**Found by** a model testing the sinks' fixes. Scripts in `bugs/lost`: `repeated-cascade-succeeds-while-a-sinks-commit-is-on-its-way.py` and `another-roles-sink-ends-a-doubt-without-fencing-the-commit.py`.
+**Found by** a model testing the sinks' fixes. Scripts in `testing/bugs/lost`: `repeated-cascade-succeeds-while-a-sinks-commit-is-on-its-way.py` and `another-roles-sink-ends-a-doubt-without-fencing-the-commit.py`.
 
 **How it showed.** `DROP MATERIALIZED VIEW IF EXISTS ... CASCADE` gave `40003` for a sink, and succeeded when it was repeated. The target then got a row.
 So it did after a `DROP SINK` of a name that had been reused, or once another role's sink had the table.
@@ -20,6 +20,6 @@ A claim or a release ends only runs of its own role. For another role's, the gat
 
 ## Open: a restart before the raise
 
-`bugs/lost/repeated-drop-after-a-restart-succeeds-before-the-raise.py`. Until the raise, gateways keep the same records in memory, so a repeated drop now waits there too. A gateway that has restarted has lost them.
+`testing/bugs/lost/repeated-drop-after-a-restart-succeeds-before-the-raise.py`. Until the raise, gateways keep the same records in memory, so a repeated drop now waits there too. A gateway that has restarted has lost them.
 The catalog must stay as 0.4.0 reads it, and in that form a dropped sink leaves neither its name nor its target, and a stopped one looks like one that never ran.
 A file on the gateway would not reach a gateway that was down at the time, or has lost its disk. Refusing to end a sink until its target is reached would make one whose target is gone impossible to drop. Neither was built.

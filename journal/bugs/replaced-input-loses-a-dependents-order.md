@@ -20,7 +20,7 @@ A window can't, since its keys decide which rows are peers. It gets the order as
 **Wrong guesses.** I hoped that the failure which stands for a dropped column would stop the window as it ran. `RowOrder` only sorts a failure last.
 My first `InheritedOrders.ignored` blanked only the keys that decide. With those gone, the later keys decided, and a release's drop was refused. A test caught it.
 
-**Test.** `InheritedOrderTest`: 38 of its 71 cases fail without the fix. `bugs/wrong/replaced-input-loses-a-dependents-order.py` on real processes.
+**Test.** `InheritedOrderTest`: 38 of its 71 cases fail without the fix. `testing/bugs/wrong/replaced-input-loses-a-dependents-order.py` on real processes.
 
 **Cost.** Nothing changes in how a view is computed, and nothing was timed. A view whose ordering column was already dropped fails with `55000` after the upgrade.
 That includes one whose window never had a tie, unless a table's key proves it. Where such a window reads a set-returning function over a view or a table of Freshet's without a key,

@@ -1,6 +1,6 @@
 # A second role could not sink into a schema
 
-**Found by** a model testing the sinks. `bugs/promise/second-role-cannot-sink-into-a-schema.py`.
+**Found by** a model testing the sinks. `testing/bugs/promise/second-role-cannot-sink-into-a-schema.py`.
 
 **How it showed.** `CREATE SINK` failed with "permission denied for table freshet_progress".
 

@@ -1,6 +1,6 @@
 # A sink deleted a lookalike of its row once the key's column was replaced
 
-**Found by** the developer, by reading [the last fix](sink-presumes-that-a-users-row-is-its-own.md). `bugs/lost/sink-deletes-a-lookalike-once-its-keys-column-is-replaced.py` then showed it.
+**Found by** the developer, by reading [the last fix](sink-presumes-that-a-users-row-is-its-own.md). `testing/bugs/lost/sink-deletes-a-lookalike-once-its-keys-column-is-replaced.py` then showed it.
 
 **How it showed.** A user's row was deleted if it had taken another's place just before the sink's last commit. Any row of the user's was deleted if the new column's default had once been a key.
 

@@ -1,7 +1,7 @@
 # A sink disowned its rows once the key's columns had changed
 
-**Found by** a model testing [the written keys](../sink-written-keys.md), which caused it. `bugs/hang/migration-of-a-keys-type-makes-a-sink-disown-its-rows.py` and
-`bugs/promise/sink-refuses-its-table-once-a-column-of-the-key-is-dropped.py`.
+**Found by** a model testing [the written keys](../sink-written-keys.md), which caused it. `testing/bugs/hang/migration-of-a-keys-type-makes-a-sink-disown-its-rows.py` and
+`testing/bugs/promise/sink-refuses-its-table-once-a-column-of-the-key-is-dropped.py`.
 
 **How it showed.** A column of the key was dropped or got another type, and the sink said that no sink had written its rows.
 

@@ -1,6 +1,6 @@
 # A view changed its columns under a sink
 
-**Found by** a model testing the sinks. `bugs/wrong/sink-keeps-a-column-that-its-failed-view-lost.py`.
+**Found by** a model testing the sinks. `testing/bugs/wrong/sink-keeps-a-column-that-its-failed-view-lost.py`.
 
 **How it showed.** A view that had failed was replaced with fewer columns, and its sink's table kept the old values of the lost one.
 

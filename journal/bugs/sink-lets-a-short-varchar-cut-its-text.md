@@ -1,6 +1,6 @@
 # A sink let a short varchar cut its text
 
-**Found by** a model testing the sinks. `bugs/wrong/sink-lets-a-short-varchar-cut-its-text.py`.
+**Found by** a model testing the sinks. `testing/bugs/wrong/sink-lets-a-short-varchar-cut-its-text.py`.
 
 **How it showed.** `'abc  '` was stored as `'abc'` in a `varchar(3)`, and the sink was current.
 

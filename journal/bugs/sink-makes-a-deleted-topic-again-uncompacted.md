@@ -1,6 +1,6 @@
 # A sink made its deleted topic again, uncompacted
 
-**Found by** a model testing the sinks. `bugs/lost/sink-makes-a-deleted-topic-again-uncompacted.py`.
+**Found by** a model testing the sinks. `testing/bugs/lost/sink-makes-a-deleted-topic-again-uncompacted.py`.
 
 **How it showed.** The topic of a busy sink was deleted, and came back with `cleanup.policy=delete`. A week later every row that had not changed would be gone.
 

@@ -1,6 +1,6 @@
 # A sink missed what its topic had lost
 
-**Found by** a model testing the sinks. Four scripts in `bugs/lost`, in each of which the sink called a wrong topic current:
+**Found by** a model testing the sinks. Four scripts in `testing/bugs/lost`, in each of which the sink called a wrong topic current:
 
 | Script | Cause |
 | --- | --- |

@@ -1,6 +1,6 @@
 # A sink never started if its role could not end sessions
 
-**Found by** a model testing the clients and connectors. `bugs/hang/sink-never-starts-if-its-role-may-not-end-sessions.py`. 0.4.0 has it too.
+**Found by** a model testing the clients and connectors. `testing/bugs/hang/sink-never-starts-if-its-role-may-not-end-sessions.py`. 0.4.0 has it too.
 
 **How it showed.** With `pg_terminate_backend` revoked from `PUBLIC`, `CREATE SINK` succeeded, and every claim was denied.
 

@@ -1,6 +1,6 @@
 # A sink refused its own topic once the progress was lost
 
-**Found by** a model testing the sinks. `bugs/hang/sink-refuses-its-own-topic-once-the-progress-is-lost.py`.
+**Found by** a model testing the sinks. `testing/bugs/hang/sink-refuses-its-own-topic-once-the-progress-is-lost.py`.
 
 **How it showed.** After the progress topic was deleted, the sink said for ever that no sink had written its records.
 

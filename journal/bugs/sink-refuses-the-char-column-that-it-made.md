@@ -1,6 +1,6 @@
 # A sink refused the char column that it had made
 
-**Found by** a model testing the sinks. `bugs/promise/sink-refuses-the-char-column-that-it-made.py`.
+**Found by** a model testing the sinks. `testing/bugs/promise/sink-refuses-the-char-column-that-it-made.py`.
 
 **How it showed.** For `max()` of a `char(2)`, the sink made a `character(1)`, and refused it.
 

@@ -1,6 +1,6 @@
 # A sink stopped at a table with a rule
 
-**Found by** a model testing [the surveys](../sink-surveys.md), which caused it. `bugs/hang/sink-stops-at-a-table-with-a-rule.py`.
+**Found by** a model testing [the surveys](../sink-surveys.md), which caused it. `testing/bugs/hang/sink-stops-at-a-table-with-a-rule.py`.
 
 **How it showed.** No change arrived in a table with a `DO ALSO` rule.
 

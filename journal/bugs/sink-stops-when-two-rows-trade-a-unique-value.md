@@ -1,6 +1,6 @@
 # A sink stopped when two rows traded a unique value
 
-**Found by** a model testing as a new user would. `bugs/hang/sink-stops-when-two-rows-trade-a-unique-value.py`.
+**Found by** a model testing as a new user would. `testing/bugs/hang/sink-stops-when-two-rows-trade-a-unique-value.py`.
 
 **How it showed.** The table had a second unique column. Two rows traded its values, and the sink stood still for good.
 

@@ -1,6 +1,6 @@
 # A sink took records with a copied header for a sink's
 
-**Found by** a model testing [the surveys](../sink-surveys.md), which caused it. `bugs/lost/new-sink-empties-a-topic-whose-records-carry-a-sinks-header.py`.
+**Found by** a model testing [the surveys](../sink-surveys.md), which caused it. `testing/bugs/lost/new-sink-empties-a-topic-whose-records-carry-a-sinks-header.py`.
 
 **How it showed.** An application passed a sink's headers on to its own topic. A new sink took that topic, and deleted every key.
 

@@ -1,6 +1,6 @@
 # A sink took a new key column's values for keys that it wrote
 
-**Found by** a model testing the sinks' fixes. `bugs/lost/sink-takes-a-new-key-columns-values-for-written-keys.py`.
+**Found by** a model testing the sinks' fixes. `testing/bugs/lost/sink-takes-a-new-key-columns-values-for-written-keys.py`.
 
 **How it showed.** A user replaced the key's column of a sink's table by one with a default. The next sink deleted the user's own row.
 A test then showed the same for a new `bigserial`, and for `ALTER ... TYPE ... USING`.

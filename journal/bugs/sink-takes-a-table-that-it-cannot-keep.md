@@ -1,6 +1,6 @@
 # A sink took tables that it could not keep
 
-**Found by** a model testing the sinks. `bugs/lost/sink-misses-an-unlogged-partition-that-a-crash-emptied.py`.
+**Found by** a model testing the sinks. `testing/bugs/lost/sink-misses-an-unlogged-partition-that-a-crash-emptied.py`.
 
 **How it showed.** A crash emptied an unlogged partition, and the sink stayed current. A table that was partitioned outside the key, or had a `GENERATED ALWAYS` column, was accepted and never loaded.
 

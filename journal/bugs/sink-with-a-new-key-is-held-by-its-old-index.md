@@ -1,6 +1,6 @@
 # A sink with a new key was held by its old index
 
-**Found by** a model testing the sinks. `bugs/hang/sink-with-a-new-key-is-held-by-its-old-index.py`.
+**Found by** a model testing the sinks. `testing/bugs/hang/sink-with-a-new-key-is-held-by-its-old-index.py`.
 
 **How it showed.** A sink that was made again with a wider key waited for ever "for its key to be unique".
 

@@ -1,6 +1,6 @@
 # A sink wrote after its drop had been answered
 
-**Found by** a model testing the sinks. The late commit had been a known issue, with no script. `bugs/lost/paused-holder-writes-after-drop-sink.py` and `bugs/promise/dropped-sink-makes-its-table-again.py`.
+**Found by** a model testing the sinks. The late commit had been a known issue, with no script. `testing/bugs/lost/paused-holder-writes-after-drop-sink.py` and `testing/bugs/promise/dropped-sink-makes-its-table-again.py`.
 
 **How it showed.** A paused gateway overwrote what the user had stored after `DROP SINK`. One that was cut off made the table again. By reading: a killed holder's Kafka transaction held consumers up for 10 minutes,
 and making a table again cleared its rank, so an outranked holder could claim it.

@@ -1,6 +1,6 @@
 # Sinks behind a pooler wrote each other's tables
 
-**Found by** a model testing the clients and connectors. `bugs/wrong/sinks-behind-a-pooler-write-each-others-tables.py`.
+**Found by** a model testing the clients and connectors. `testing/bugs/wrong/sinks-behind-a-pooler-write-each-others-tables.py`.
 
 **How it showed.** Through PgBouncer in transaction mode, two sinks stored rows in each other's tables, and both were current.
 

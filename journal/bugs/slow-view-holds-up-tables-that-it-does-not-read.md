@@ -1,6 +1,6 @@
 # A slow view held up tables that it doesn't read
 
-**Found by** a model testing [the fix that let a moved-out view slow writers](view-that-was-moved-out-slows-no-writer.md). `bugs/promise/slow-view-holds-up-tables-that-it-does-not-read.py`.
+**Found by** a model testing [the fix that let a moved-out view slow writers](view-that-was-moved-out-slows-no-writer.md). `testing/bugs/promise/slow-view-holds-up-tables-that-it-does-not-read.py`.
 
 **How it showed.** A costly view read a table that got two rows a second. Another table of its source was cut from 78 rows a second to 8, for good, while the view's lag grew.
 

@@ -1,6 +1,6 @@
 # START refuses the last release's records once the progress is lost
 
-Open. A model testing the clients and connectors found it. `bugs/promise/start-refuses-the-last-releases-records-once-the-progress-is-lost.py`.
+Open. A model testing the clients and connectors found it. `testing/bugs/promise/start-refuses-the-last-releases-records-once-the-progress-is-lost.py`.
 
 **How it shows.** A Kafka sink that 0.4.0 began is stopped, and its progress topic is deleted. `START` gives `55000`. A running sink gets over the same loss. Nothing is lost.
 

@@ -32,4 +32,4 @@ written it found that a stall at the very end would pass, so no commit at all ma
 Not tried: computing a big transaction before its commit, in a standby that is thrown away if it fails. Holding back the source's acknowledgements until the views have it would meet the
 figure only by stopping every writer for as long, against P93.
 
-**Tests.** `bugs/timed/`. Each needs a whole machine for minutes, so `./check` only names the open ones.
+**Tests.** `testing/bugs/timed/`. Each needs a whole machine for minutes, so `./check` only names the open ones.

@@ -1,6 +1,6 @@
 # A topic took JSON's null and SQL's for one key
 
-**Found by** a model testing the sinks. `bugs/hang/topic-takes-json-null-and-null-for-one-key.py`.
+**Found by** a model testing the sinks. `testing/bugs/hang/topic-takes-json-null-and-null-for-one-key.py`.
 
 **How it showed.** A view that was grouped by `doc -> 'tag'` was never loaded: its sink waited for its key to be unique.
 

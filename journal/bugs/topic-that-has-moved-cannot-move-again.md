@@ -1,6 +1,6 @@
 # A topic that had moved could not move again
 
-**Found by** a model testing [the seals](sink-takes-a-copied-header-for-its-own.md). `bugs/promise/topic-that-has-moved-cannot-move-again.py`.
+**Found by** a model testing [the seals](sink-takes-a-copied-header-for-its-own.md). `testing/bugs/promise/topic-that-has-moved-cannot-move-again.py`.
 
 **How it showed.** After a second move to other brokers, the sink refused its own records.
 

@@ -1,6 +1,6 @@
 # A trade of unique values stalled under foreign keys that it didn't concern
 
-**Found by** a model testing the sinks, for a partitioned table's key, and by the developer's reading for the others. `bugs/hang/trade-stalls-under-foreign-keys-that-it-does-not-concern.py`.
+**Found by** a model testing the sinks, for a partitioned table's key, and by the developer's reading for the others. `testing/bugs/hang/trade-stalls-under-foreign-keys-that-it-does-not-concern.py`.
 
 **How it showed.** Two rows traded a unique value, and the sink stood still. A foreign key referred to that column, and was a partitioned table's, `NOT VALID`, or had an `ON UPDATE` action.
 

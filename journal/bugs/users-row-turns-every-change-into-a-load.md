@@ -1,6 +1,6 @@
 # A user's row turned every change into a load
 
-**Found by** a model checking the promises, as a failure of P189. `bugs/promise/users-row-turns-every-change-into-a-load.py`.
+**Found by** a model checking the promises, as a failure of P189. `testing/bugs/promise/users-row-turns-every-change-into-a-load.py`.
 
 **How it showed.** Once a user added a row under a key of their own, the sink staged and compared the whole view again and again. Changes came up to 30 s late, where 0.4.0 had written each as it came.
 

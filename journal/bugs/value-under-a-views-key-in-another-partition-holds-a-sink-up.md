@@ -1,6 +1,6 @@
 # A value under a view's key in another partition holds a sink up
 
-Open. A model testing the clients and connectors found it. `bugs/hang/value-under-a-views-key-in-another-partition-holds-a-sink-up.py`.
+Open. A model testing the clients and connectors found it. `testing/bugs/hang/value-under-a-views-key-in-another-partition-holds-a-sink-up.py`.
 
 **How it shows.** A producer with another partitioner writes under one of the view's keys. The sink stops, though the manual has it overwrite such values. 0.4.0 goes on. Nothing is lost.
 

@@ -6,4 +6,4 @@
 
 **Fix.** Replaying an old command keeps only the kinds of entry that old checkpoints can hold, whatever kinds are added later. Putting the entry at the end instead would have hidden the difference, and left the voters with different versions.
 
-**Test.** `EarlierLogsTest`, and `bugs/crash/voters-differ-after-an-upgrade.py`.
+**Test.** `EarlierLogsTest`, and `testing/bugs/crash/voters-differ-after-an-upgrade.py`.

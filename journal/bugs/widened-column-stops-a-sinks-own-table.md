@@ -1,6 +1,6 @@
 # A widened column stopped a sink's own table
 
-**Found by** a model testing as a new user would. `bugs/hang/widened-column-stops-a-sinks-own-table.py`.
+**Found by** a model testing as a new user would. `testing/bugs/hang/widened-column-stops-a-sinks-own-table.py`.
 
 **How it showed.** The source widened `numeric(8, 2)`, the view followed, and the sink refused the table that it had made.
 

@@ -79,12 +79,12 @@ def other_jobs(quick: bool, seconds: dict[str, int], report: Report) -> list[Job
         Job("runner", MODULE, 20, [sys.executable, "-B", "scripts/checks/self_test.py"]),
     ]
     if quick or os.environ.get("FRESHET_CHECK_BUGS") == "no":
-        report.left_out.append("as asked, the losses of power: bugs/run --check")
+        report.left_out.append("as asked, the losses of power: testing/bugs/run --check")
     else:
         # The scripts name their ports, and reserve none.
         kind = POWER_LOSS if can_own_network() else WHOLE_POOL
         expected = seconds.get("power-loss", 300) if can_own_network() else 0
-        others.append(Job("power-loss", kind, expected, ["bugs/run", "--check"]))
+        others.append(Job("power-loss", kind, expected, ["testing/bugs/run", "--check"]))
     return others
 
 

@@ -14,7 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-ROOT = HERE.parent
+ROOT = HERE.parents[1]
 FIRST_PORT, PORTS_A_LANE = int(os.environ.get("BUG_PORT", 10000)), 2200
 MOST_LANES = 10  # The next lane's ports would be among those that Linux gives to outgoing connections.
 CORES_A_LANE, MEMORY_A_LANE, DISK_A_LANE = 3, 9 << 30, 5 << 30
@@ -139,9 +139,9 @@ def open_bugs() -> list[Path]:
     listed = (HERE / "open.txt").read_text().splitlines()
     still_open = [HERE / line for line in listed if line and not line.startswith("#")]
     if missing := [name(script) for script in still_open if not script.is_file()]:
-        sys.exit(f"bugs/open.txt names scripts that don't exist: {missing}")
+        sys.exit(f"testing/bugs/open.txt names scripts that don't exist: {missing}")
     readme = (ROOT / "README.md").read_text()
-    if untold := [name(script) for script in still_open if f"(bugs/{name(script)})" not in readme]:
+    if untold := [name(script) for script in still_open if f"(testing/bugs/{name(script)})" not in readme]:
         sys.exit(f"The README's known issues lack these open bugs: {untold}")
     return still_open
 
@@ -160,7 +160,7 @@ def check() -> bool:
     announce("LEFT OUT, since they are open bugs:", [script for script in power if script in still_open])
     count = min(LANES_TO_CHECK, lanes_that_fit())
     if count < LANES_TO_CHECK and "BUG_LANES" not in os.environ:
-        announce("LEFT OUT, since this machine is too small. BUG_LANES=1 bugs/run --check runs them:", required)
+        announce("LEFT OUT, since this machine is too small. BUG_LANES=1 testing/bugs/run --check runs them:", required)
         return True
 
     lanes = Lanes(count)
@@ -169,18 +169,18 @@ def check() -> bool:
     for outcome in failed:
         print(f"\nThe output of {name(outcome.script)}:\n{outcome.output}")
     announce("FAILED:", [outcome.script for outcome in failed])
-    print(f"{len(held) - len(failed)} of {len(held)} are ok. bugs/run --open runs the {len(still_open)} open bugs.")
+    print(f"{len(held) - len(failed)} of {len(held)} are ok. testing/bugs/run --open runs the {len(still_open)} open bugs.")
     return not failed
 
 
 def show_open_bugs() -> bool:
     still_open = open_bugs()
     timed = list(filter(is_timed, still_open))
-    announce("LEFT OUT, since each needs 32 cores that run nothing else. bugs/run bugs/timed/* runs them:", timed)
+    announce("LEFT OUT, since each needs 32 cores that run nothing else. testing/bugs/run testing/bugs/timed/* runs them:", timed)
     lanes = Lanes(lanes_that_fit())
     shown = lanes.run(runnable([script for script in still_open if script not in timed]))
     announce(
-        "OPEN BUGS THAT DID NOT SHOW. Unless that is luck, take them out of bugs/open.txt:",
+        "OPEN BUGS THAT DID NOT SHOW. Unless that is luck, take them out of testing/bugs/open.txt:",
         [outcome.script for outcome in shown if outcome.word == OK],
     )
     announce(
