@@ -113,6 +113,12 @@ class Cluster:
             self.resume(pid)
         self.freshet("down", check=False)
 
+    def upgrade(self, launcher="./freshet"):
+        """Stops every node, and starts them with another release. This one converts a cluster of 0.4.0 or earlier."""
+        self.down()
+        self.launcher = launcher
+        self.up()
+
     def sql_port(self, gateway):
         if gateway <= 2:
             return self.port + 2 * (gateway - 1)

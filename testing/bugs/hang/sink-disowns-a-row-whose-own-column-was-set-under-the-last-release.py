@@ -31,9 +31,7 @@ target.execute(f"UPDATE copy SET seen = true WHERE id = {2 if os.environ.get('BU
 db.execute("INSERT INTO s.t VALUES (3)")
 assert until(lambda: (3,) in ids(), 60), "0.4.0 didn't go on"
 db.execute("DROP SINK copy")
-cluster.down()
-cluster.launcher = "./freshet"
-cluster.up()
+cluster.upgrade()
 db = cluster.connect()
 db.execute("DELETE FROM s.t WHERE id = 1; INSERT INTO s.t VALUES (4)")
 db.execute("REFRESH MATERIALIZED VIEW v")

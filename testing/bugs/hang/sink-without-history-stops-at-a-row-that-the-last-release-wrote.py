@@ -20,8 +20,7 @@ for rows in 1, 2, 3:
     db.execute(f"INSERT INTO s.t VALUES ({rows})")
     assert until(lambda rows=rows: len(attempt(target, "TABLE copy")) == rows, 60), "0.4.0 didn't write"
 db.execute("DROP SINK copy")
-cluster.launcher = "./freshet"
-cluster.freshet("restart")
+cluster.upgrade()
 db = cluster.connect()
 db.execute("CREATE MATERIALIZED VIEW later AS SELECT id FROM s.t WHERE id <> 2")
 db.execute(sink.format("later"))

@@ -27,9 +27,7 @@ target.execute("; ".join(reversed(writes) if os.environ.get("BUG_CONTROL") else 
 db.execute("DELETE FROM s.t WHERE id = 1")
 assert until(lambda: attempt(target, "TABLE copy ORDER BY id") == [(-1,), (2,)], 60), "0.4.0 didn't go on"
 db.execute("DROP SINK copy")
-cluster.down()
-cluster.launcher = "./freshet"
-cluster.up()
+cluster.upgrade()
 db = cluster.connect()
 assert attempt(target, "TABLE copy ORDER BY id") == [(-1,), (2,)], "0.4.0 deleted the row"
 answer = attempt(db, sink) or until(

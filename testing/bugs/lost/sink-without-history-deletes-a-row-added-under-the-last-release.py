@@ -21,8 +21,7 @@ target.execute("INSERT INTO copy VALUES (-2); INSERT INTO copy VALUES (-1); DELE
 db.execute("INSERT INTO s.t VALUES (3)")
 assert until(lambda: len(attempt(target, "TABLE copy")) == 4, 60), "0.4.0 didn't go on"
 db.execute("DROP SINK copy")
-cluster.launcher = "./freshet"
-cluster.freshet("restart")
+cluster.upgrade()
 db = cluster.connect()
 db.execute("INSERT INTO s.t VALUES (4)")
 db.execute("CREATE MATERIALIZED VIEW later AS SELECT id FROM s.t WHERE id > 0")

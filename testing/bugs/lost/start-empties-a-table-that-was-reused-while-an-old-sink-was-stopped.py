@@ -25,8 +25,7 @@ sessions = "SELECT count(*) FROM pg_stat_activity WHERE application_name LIKE 'f
 assert until(lambda: attempt(target, sessions) == [(0,)], 60), "a stopped sink stays connected"
 for name, (emptying, key) in TABLES.items():
     target.execute(f"{emptying} {name}; INSERT INTO {name} VALUES ({key}, 'mine')")
-cluster.launcher = "./freshet"
-cluster.freshet("restart")
+cluster.upgrade()
 db = cluster.connect()
 answers = {name: attempt(db, f"ALTER SINK {name} START") for name in TABLES}
 time.sleep(15)

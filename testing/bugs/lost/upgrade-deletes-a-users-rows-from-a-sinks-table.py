@@ -44,8 +44,7 @@ def users_rows():
 
 shrinker = threading.Thread(target=shrink, daemon=True)
 shrinker.start()
-cluster.launcher = "./freshet"
-cluster.freshet("restart")
+cluster.upgrade()
 upgraded.set()
 shrinker.join()
 db = cluster.connect()

@@ -19,8 +19,7 @@ db.execute(
 )
 db.execute("""CREATE VIEW w AS SELECT 'b' BETWEEN 'A' COLLATE "C" AND 'Z' AS d, 'b' COLLATE public."C" AS e""")
 answers = [attempt(db, "SELECT * FROM v, w")]
-cluster.launcher = "./freshet"
-cluster.freshet("restart", "--keep-version")
+cluster.upgrade()
 cluster.freshet("versions", "--raise")
 db = cluster.connect()
 db.execute("CREATE SCHEMA s; CREATE VIEW x AS SELECT 's'::regnamespace, '{v,w}'::regclass[], '{ann}'::regrole[]")

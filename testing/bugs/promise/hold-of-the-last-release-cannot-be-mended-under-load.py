@@ -23,9 +23,7 @@ db.execute(f"CREATE SOURCE a FROM POSTGRES (primary '{server.url}', publication 
 db.execute("ALTER SOURCE a INSTALL HOLD")
 assert until(lambda: attempt(db, "TABLE a.busy") == [], 60), "the table never came"
 if not os.environ.get("BUG_CONTROL"):
-    cluster.down()
-    cluster.launcher = "./freshet"
-    cluster.up()
+    cluster.upgrade()
     db = cluster.connect()
 job.execute("BEGIN; INSERT INTO busy VALUES (1)")
 app.execute("CREATE TABLE added (id int PRIMARY KEY)")

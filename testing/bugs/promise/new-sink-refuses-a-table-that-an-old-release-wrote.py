@@ -29,8 +29,7 @@ assert until(lambda: attempt(target, sessions) == [(0,)], 60), "a dropped sink s
 for statement in CARE.values():
     target.execute(statement)
 db.execute("UPDATE s.t SET n = 1 WHERE id = 2; INSERT INTO s.t VALUES (3, 0)")
-cluster.launcher = "./freshet"
-cluster.freshet("restart")
+cluster.upgrade()
 db = cluster.connect()
 if refusals := {name: answer for name in CARE if (answer := attempt(db, sink.format(name)))}:
     verdict(False, str(refusals))

@@ -43,8 +43,7 @@ def contents():
 
 before = contents()
 assert all(isinstance(rows, list) for rows in before.values()), before
-cluster.launcher = "./freshet"
-cluster.freshet("restart", "--keep-version")
+cluster.upgrade()
 if not os.environ.get("BUG_CONTROL"):
     cluster.freshet("versions", "--raise")
 changed = {name: rows[:5] for name, rows in contents().items() if rows != before[name]}

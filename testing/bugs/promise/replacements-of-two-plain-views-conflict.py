@@ -15,9 +15,7 @@ from harness import Cluster, attempt, release, verdict
 
 cluster = Cluster("--sources", "s", "--workers", "1", memory_mb=3500, launcher=release("c3e0c946"))
 if not os.environ.get("BUG_CONTROL"):
-    cluster.down()
-    cluster.launcher = "./freshet"
-    cluster.up()
+    cluster.upgrade()
 db = cluster.connect()
 db.execute("CREATE TABLE s.t (n int PRIMARY KEY); INSERT INTO s.t VALUES (1)")
 sessions = {"north": cluster.connect(), "south": cluster.connect(2)}

@@ -21,9 +21,7 @@ db.execute("CREATE TABLE s.t (id int PRIMARY KEY); INSERT INTO s.t VALUES (1)")
 db.execute("CREATE MATERIALIZED VIEW v AS TABLE s.t")
 db.execute(f"CREATE SINK copy FROM v INTO KAFKA (brokers '{kafka.plain}', topic 'out', key (id))")
 assert until(lambda: kafka.records("out"), 90), "0.4.0 didn't write"
-cluster.down()
-cluster.launcher = "./freshet"
-cluster.up()
+cluster.upgrade()
 cluster.freshet("versions", "--raise")
 db = cluster.connect()
 db.execute("INSERT INTO s.t VALUES (2)")

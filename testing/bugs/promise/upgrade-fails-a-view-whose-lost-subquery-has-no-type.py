@@ -17,9 +17,7 @@ db.execute("CREATE MATERIALIZED VIEW v AS SELECT id FROM a.t WHERE coalesce((SEL
 db.execute("DROP TABLE a.old")
 if not os.environ.get("BUG_CONTROL"):
     db.execute("ALTER TABLE a.t ADD more int")
-cluster.down()
-cluster.launcher = "./freshet"
-cluster.up()
+cluster.upgrade()
 cluster.freshet("versions", "--raise", check=False)
 rows = attempt(cluster.connect(), "TABLE v")
 verdict(rows == [(1,)], f"the view gave {rows}")

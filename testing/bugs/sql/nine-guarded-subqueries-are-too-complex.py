@@ -37,9 +37,7 @@ def differences():
 
 
 assert not differences(), differences()
-cluster.down()
-cluster.launcher = "./freshet"
-cluster.up()
+cluster.upgrade()
 cluster.freshet("versions", "--raise")
 changed = until(differences, 5)
 verdict(not changed, f"these no longer give their rows: {changed}")

@@ -15,7 +15,7 @@ from contextlib import suppress
 import psycopg
 from harness import Cluster, attempt, release, verdict
 
-cluster = Cluster("--sources", "a", "--workers", "2", memory_mb=5000, launcher=release("c3e0c946"))
+cluster = Cluster("--sources", "a", "--workers", "2", memory_mb=5000, launcher=release("1f468dc9"))
 cluster.connect().execute(
     "CREATE TABLE a.t (id int PRIMARY KEY); CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM a.t"
 )

@@ -15,9 +15,7 @@ cluster = Cluster("--sources", "a", "--workers", "1", memory_mb=3500, launcher=r
 
 
 def upgrade():
-    cluster.down()
-    cluster.launcher = "./freshet"
-    cluster.up()
+    cluster.upgrade()
     return cluster.connect()
 
 

@@ -16,17 +16,17 @@ for server, segments in zip(servers, (6, 0, 3), strict=True):
     for _ in range(segments):
         upstream.execute("UPDATE t SET id = 1; SELECT pg_switch_wal()")
 cluster = Cluster("--sources", "", "--workers", "1", memory_mb=4000, launcher=release("c3e0c946"))
-cluster.down()
-cluster.launcher = "./freshet"
-cluster.up()
+cluster.upgrade(release("1f468dc9"))
 db = cluster.connect()
 for n, server in enumerate(servers):
     if n == 2:
+        cluster.upgrade()
         cluster.freshet("versions", "--raise")
+        db = cluster.connect()
     db.execute("DROP SOURCE IF EXISTS s CASCADE")
     db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{server.url}', publication 'p')")
     db.execute(f"CREATE MATERIALIZED VIEW v AS SELECT {n} FROM s.t")
-    assert until(lambda n=n: attempt(db, "TABLE v") == [(n,)], 60)
+    assert until(lambda n=n, db=db: attempt(db, "TABLE v") == [(n,)], 60)
 frontier = attempt(db, "SHOW freshet.frontier")[0][0]
 answer = attempt(db, f"DECLARE c CURSOR FOR SUBSCRIBE v AFTER '{frontier}'") or attempt(db, "FETCH 1 c")
 verdict("freshet:" in frontier or str(answer).startswith("72000"), f"resuming from {frontier} gave {answer}")

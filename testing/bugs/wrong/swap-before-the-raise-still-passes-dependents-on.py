@@ -1,8 +1,8 @@
 """After an identical swap from before the raise, the old view's dependents are still dropped with the new view, or changed by it.
 
 Promise: P104 (dependents stay with the view); docs/guides/changing-views.md, which for such a swap forbids only replacing.
-Steps: start a cluster of 0.4.0 with this release. Swap two views for copies, and keep the old ones, which have dependents. Swap the second
-  once more, and drop its middle version. Raise the version. Drop the first name with CASCADE, and replace the second.
+Steps: start a cluster of 0.4.0 with 0.4.1. Swap two views for copies, and keep the old ones, which have dependents. Swap the second
+  once more, and drop its middle version. Upgrade. Drop the first name with CASCADE, and replace the second.
   The control raises the version before the swaps.
 Expected: a refusal, or both dependents keep the old views' rows. Got: the first is dropped, and the second has the new query's rows.
 Cause: Sparing.refuseReplacingTraded looks at no drop. And it knows of a trade by the dependents' Spared marks, which name only the last twin.
@@ -14,9 +14,7 @@ import os
 from harness import Cluster, attempt, release, verdict
 
 cluster = Cluster("--sources", "a", "--workers", "1", memory_mb=4000, launcher=release("c3e0c946"))
-cluster.down()
-cluster.launcher = "./freshet"
-cluster.up()
+cluster.upgrade(release("1f468dc9"))
 if os.environ.get("BUG_CONTROL"):
     cluster.freshet("versions", "--raise")
 db = cluster.connect()
@@ -29,8 +27,9 @@ for n in 1, 2:
 db.execute("""CREATE MATERIALIZED VIEW third AS SELECT v FROM a.t;
     ALTER TABLE live2 RENAME TO middle; ALTER TABLE third RENAME TO live2""")
 db.execute("DROP MATERIALIZED VIEW middle")
-if not os.environ.get("BUG_CONTROL"):
-    cluster.freshet("versions", "--raise")
+cluster.upgrade()
+cluster.freshet("versions", "--raise")
+db = cluster.connect()
 answers = [
     attempt(db, "DROP MATERIALIZED VIEW live1 CASCADE"),
     attempt(db, "CREATE OR REPLACE MATERIALIZED VIEW live2 AS SELECT -v AS v FROM a.t"),

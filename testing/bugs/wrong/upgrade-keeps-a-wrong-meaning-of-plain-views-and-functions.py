@@ -33,8 +33,7 @@ for connection in server, cluster.connect():
     for view, query in VIEWS.items():
         connection.execute(f"CREATE MATERIALIZED VIEW {view} AS {query}")
         connection.execute(f"TABLE {view}")
-cluster.launcher = "./freshet"
-cluster.freshet("restart")
+cluster.upgrade()
 db = cluster.connect(options="-c statement_timeout=20s")
 
 

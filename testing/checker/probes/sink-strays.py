@@ -7,7 +7,7 @@ import time
 
 from harness import SCRATCH, Cluster, Postgres, attempt, release, until, verdict
 
-OLD = release("c3e0c946")
+OLD = release("1f468dc9")
 SIZES = {"small": 100, "big": 200_000}
 server = Postgres()
 cluster = Cluster("--sources", "s", "--workers", "1", memory_mb=4000, launcher=OLD)
@@ -54,14 +54,14 @@ ask(cluster, f"INSERT INTO s.t SELECT g, 0 FROM generate_series(1, {SIZES['big']
 for name, size in SIZES.items():
     ask(cluster, f"CREATE MATERIALIZED VIEW {name} AS SELECT * FROM s.t WHERE id <= {size}")
 of_each(f"CREATE SINK {{0}} FROM {{0}} INTO POSTGRES (url '{server.url}', table '{{0}}', key (id))", cluster)
-expect("0.4.0 fills them", 0)
+expect("0.4.1 fills them", 0)
 of_each("UPDATE {0} SET n = n WHERE id = 99; INSERT INTO {0} VALUES (-1, 0)")
-expect("0.4.0 goes on beside a user's row", 1, is_said=False)
+expect("0.4.1 goes on beside a user's row", 1, is_said=False)
 for _ in range(2):
     run_gateways("./freshet")
     expect("this build keeps it", 1)
     run_gateways(OLD)
-    expect("and so does 0.4.0 afterwards", 1, is_said=False)
+    expect("and so does 0.4.1 afterwards", 1, is_said=False)
 cluster.launcher = "./freshet"
 cluster.freshet("restart")
 expect("after the raise", 1)

@@ -24,8 +24,7 @@ TRACES = """SELECT id, t.ctid, t.cmin, t.xmax, rank() OVER (ORDER BY age(t.xmin)
 of_sink, of_user = (target.execute(TRACES.format(name)).fetchall() for name in TABLES)
 assert of_sink == of_user, f"the tables can be told apart: {of_sink} and {of_user}"
 
-cluster.launcher = "./freshet"
-cluster.freshet("restart")
+cluster.upgrade()
 db = cluster.connect()
 db.execute("CREATE MATERIALIZED VIEW later AS SELECT id FROM s.t WHERE id <> 2")
 db.execute(sink.format("by_user", "later"))

@@ -1,6 +1,5 @@
 package io.freshet.core;
 
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import java.util.Arrays;
 import java.util.Map;
@@ -132,7 +131,6 @@ public enum SqlState {
     INVALID_SCHEMA_NAME("3F000"),
     @Tag(51)
     SERIALIZATION_FAILURE("40001"),
-    @Since(6)
     @Tag(240)
     DEADLOCK_DETECTED("40P01"),
     @Tag(52)

@@ -1,6 +1,5 @@
 package io.freshet.source;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.runtime.Env;
 import io.freshet.source.client.PrimaryWitness;
 import io.freshet.source.client.PrimaryWriter;
@@ -34,9 +33,7 @@ public final class SourceWitnesses {
     }
 
     private void testify(Env env) {
-        if (ClusterVersion.spoken() >= 6) {
-            env.config().sources().forEach(this::witnessOf);
-            bySource.values().forEach(witness -> witness.testify(env));
-        }
+        env.config().sources().forEach(this::witnessOf);
+        bySource.values().forEach(witness -> witness.testify(env));
     }
 }

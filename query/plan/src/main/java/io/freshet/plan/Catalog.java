@@ -68,7 +68,6 @@ public final class Catalog {
     Roles roles;
     private volatile @Nullable Map<Long, List<IndexDef>> indexesByRelation;
     private volatile @Nullable Map<Long, List<Property.Setting>> settings;
-    private volatile @Nullable Set<Long> aheadOfUsers;
 
     /** In a {@link #preview}, the catalog that it was made from. */
     private @Nullable Catalog previewed;
@@ -565,16 +564,6 @@ public final class Catalog {
                             inner -> inner.query().inputs().filter(parts::add).forEach(left::add));
         }
         return parts;
-    }
-
-    /** Whether a materialized view still shows an earlier query of this plain view or function. */
-    public boolean isAheadOfItsUsers(long object) {
-        Set<Long> known = aheadOfUsers;
-        if (known == null) {
-            known = LaggingUsers.awaitedIn(this);
-            aheadOfUsers = known;
-        }
-        return known.contains(object);
     }
 
     /** The definition of a view that counts at a moment, or the oldest that is still computed. */

@@ -2,7 +2,6 @@ package io.freshet.plan;
 
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlError;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.access.RoleChange;
 import java.util.List;
@@ -62,7 +61,7 @@ public sealed interface CatalogChange permits Premise, CatalogChange.Step {
             List<TableDef> tables,
             List<Replanned> views,
             @Nullable List<Long> lost,
-            @Since(6) @Nullable Boolean apart)
+            @Nullable Boolean apart)
             implements Step {
         public FollowTables(long source, long revision, List<TableDef> tables, List<Replanned> views) {
             this(source, revision, tables, views, null, null);
@@ -118,7 +117,6 @@ public sealed interface CatalogChange permits Premise, CatalogChange.Step {
 
     /** The view {@code kept} takes this name, and the other's owner, grants, comments and indexes. The other takes all of those from it. */
     @Tag(90)
-    @Since(6)
     record Trade(long kept, long other, QualifiedName name) implements Step {}
 
     @Tag(65)
@@ -140,17 +138,14 @@ public sealed interface CatalogChange permits Premise, CatalogChange.Step {
 
     /** Has the requests that came before it in its batch computed, for a transaction that will make them again when it commits. */
     @Tag(100)
-    @Since(6)
     record PrepareViews() implements Replacing {}
 
     /** Gives up the requests that were prepared with this one, unless they have ended. */
     @Tag(101)
-    @Since(6)
     record WithdrawViews(long id, SqlError reason) implements Replacing {}
 
     /** Closes the switches of its batch's requests, however far their drafts are. Only the controller adds it. */
     @Tag(102)
-    @Since(6)
     record SwitchAtOnce() implements Replacing {}
 
     /** Asks for a new plan of an outdated view, unless the definition that it was made from is gone or being replaced. It waits for no other request of its batch. */

@@ -1,6 +1,5 @@
 package io.freshet.plan;
 
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.access.RoleDef;
 
@@ -67,29 +66,22 @@ public sealed interface CatalogEntry
         @Tag(22)
         SPARED,
         @Tag(23)
-        @Since(6)
         TRADED,
         @Tag(24)
-        @Since(6)
         DEPARTED,
         @Tag(30)
-        @Since(6)
         PASSING,
         @Tag(31)
-        @Since(6)
         FORMER_SOURCE,
         @Tag(32)
-        @Since(6)
         RENOUNCED,
         @Tag(33)
-        @Since(6)
         CONTESTED,
         @Tag(40)
         FROZEN,
         @Tag(50)
         SINK,
         @Tag(51)
-        @Since(6)
         UNFINISHED_RUN
     }
 

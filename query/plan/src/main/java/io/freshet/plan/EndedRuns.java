@@ -1,6 +1,5 @@
 package io.freshet.plan;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.plan.Property.UnfinishedRun;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -11,9 +10,9 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** The runs of sinks that have ended between two catalogs. */
-public record EndedRuns(Catalog before, Catalog after) {
+record EndedRuns(Catalog before, Catalog after) {
     /** Those, and each run that had ended earlier and whose sink has now been dropped. */
-    public List<UnfinishedRun> including(Stream<SinkDef> earlier) {
+    private List<UnfinishedRun> including(Stream<SinkDef> earlier) {
         return Stream.concat(
                         before.sinks().stream().filter(run -> !run.isStopped() && !run.isIn(after)),
                         earlier.filter(this::isDropped))
@@ -22,8 +21,7 @@ public record EndedRuns(Catalog before, Catalog after) {
     }
 
     void record() {
-        if (ClusterVersion.spoken() >= UnfinishedRun.SINCE_VERSION
-                && !before.sinks().isEmpty()) {
+        if (!before.sinks().isEmpty()) {
             including(UnfinishedRun.allIn(after)).forEach(after::set);
         }
     }

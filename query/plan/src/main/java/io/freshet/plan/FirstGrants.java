@@ -1,6 +1,5 @@
 package io.freshet.plan;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.plan.access.RoleChange;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * the source now follows a copy of its database. So a default that a departing table lacked is withheld from any that may be that table.
  */
 final class FirstGrants {
-    private static final int SINCE_VERSION = 6;
 
     private final Catalog catalog;
     private final PostgresSourceDef source;
@@ -51,9 +49,7 @@ final class FirstGrants {
             }
         }
         departed.removeAll(settled);
-        if (ClusterVersion.spoken() >= SINCE_VERSION) {
-            departed.forEach(catalog::set);
-        }
+        departed.forEach(catalog::set);
         return grants;
     }
 

@@ -1,6 +1,5 @@
 package io.freshet.plan;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.Hashing;
 import java.nio.charset.StandardCharsets;
@@ -44,7 +43,7 @@ final class FormerNames {
 
         if (divides) {
             divide(view);
-        } else if (isMadeAgain && ClusterVersion.spoken() >= 6) {
+        } else if (isMadeAgain) {
             catalog.set(new Property.Passing(view, catalog.version()));
         }
     }
@@ -113,22 +112,18 @@ final class FormerNames {
 
     /** A statement may now find this object where it found another. A subscriber's viewpoint tells the two apart by itself. */
     private void announce(long object) {
-        if (ClusterVersion.spoken() >= 6) {
-            catalog.set(new Property.Passing(object, catalog.version()));
-        }
+        catalog.set(new Property.Passing(object, catalog.version()));
         outdateEarlierNames();
     }
 
     /** The same, for a statement that looks for the name in this schema and others. */
     private void contest(QualifiedName name) {
-        if (ClusterVersion.spoken() >= 6) {
-            catalog.set(new Property.Contested(name, catalog.version(), false));
-        }
+        catalog.set(new Property.Contested(name, catalog.version(), false));
         outdateEarlierNames();
     }
 
     private void contestTables(QualifiedName name) {
-        if (ClusterVersion.spoken() >= 6 && mayHideTableOf(catalog, name)) {
+        if (mayHideTableOf(catalog, name)) {
             catalog.set(new Property.Contested(name, catalog.version(), true));
         }
     }
@@ -150,29 +145,25 @@ final class FormerNames {
 
     /** A gateway that lacks this change then shows no later moment. */
     private void outdateEarlierNames() {
-        if (ClusterVersion.spoken() >= 6) {
-            catalog.set(new Property.NamesVersion(catalog.version()));
-        }
+        catalog.set(new Property.NamesVersion(catalog.version()));
     }
 
     /** The source's positions say nothing of another that takes its name. */
     void leaveSource(String name) {
-        if (ClusterVersion.spoken() >= 6) {
-            long last = Property.FormerSource.named(name, catalog)
-                    .map(Property.FormerSource::last)
-                    .orElse(-1L);
-            for (ViewDef view : List.copyOf(catalog.views())) {
-                ViewDef.Switch since = view.since();
-                if (since != null && since.furthestOn(name) > 0) {
-                    // That may be a namesake's position, from before drops were recorded.
-                    last = Math.max(last, since.furthestOn(name));
-                    catalog.views.update(view.withSwitch(since.forgetting(name)));
-                }
+        long last = Property.FormerSource.named(name, catalog)
+                .map(Property.FormerSource::last)
+                .orElse(-1L);
+        for (ViewDef view : List.copyOf(catalog.views())) {
+            ViewDef.Switch since = view.since();
+            if (since != null && since.furthestOn(name) > 0) {
+                // That may be a namesake's position, from before drops were recorded.
+                last = Math.max(last, since.furthestOn(name));
+                catalog.views.update(view.withSwitch(since.forgetting(name)));
             }
-
-            catalog.set(new Property.FormerSource(name, catalog.version(), last));
-            catalog.properties(Property.Naming.class).toList().forEach(naming -> catalog.set(naming.without(name)));
         }
+
+        catalog.set(new Property.FormerSource(name, catalog.version(), last));
+        catalog.properties(Property.Naming.class).toList().forEach(naming -> catalog.set(naming.without(name)));
     }
 
     /** From the next moment on, the object's name stands for other rows. */
@@ -184,7 +175,7 @@ final class FormerNames {
     /** Ends a batch. Marks the names that it has passed on, and notes which of them read no source that they did not read before. */
     void settle(Catalog before) {
         settleHiddenTables(before);
-        if (ClusterVersion.spoken() < 6 || catalog.namesVersion() < catalog.version()) {
+        if (catalog.namesVersion() < catalog.version()) {
             return;
         }
         for (Property.Naming naming : catalog.properties(Property.Naming.class)

@@ -28,7 +28,7 @@ public sealed interface InlinedDef {
         return columns().equals(other.columns())
                 && asInvoker() == other.asInvoker()
                 && own.sql().equals(its.sql())
-                && !its.wording().mayFixTime(its.sql())
+                && !its.wording().mayFixTime()
                 && own.references().equals(its.references())
                 && own.wording().mentions().equals(its.wording().mentions())
                 && Objects.equals(own.timeZone(), its.timeZone());

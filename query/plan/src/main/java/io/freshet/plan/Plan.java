@@ -1,6 +1,5 @@
 package io.freshet.plan;
 
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
@@ -306,7 +305,7 @@ public sealed interface Plan {
             Plan step,
             boolean distinct,
             @Nullable Long rounds,
-            @Since(6) @Nullable Expr wanted) implements Plan {
+            @Nullable Expr wanted) implements Plan {
         public static final long ALL_ROUNDS = Long.MAX_VALUE;
 
         public Recursive(Plan base, Plan step, boolean distinct, @Nullable Long rounds) {

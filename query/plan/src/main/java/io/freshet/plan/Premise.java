@@ -1,6 +1,5 @@
 package io.freshet.plan;
 
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.access.Need;
 import java.util.List;
@@ -156,7 +155,6 @@ public sealed interface Premise extends CatalogChange
 
     /** A statement had nothing to do for want of these names, without their schemas. An earlier try of it may have taken them away. */
     @Tag(117)
-    @Since(6)
     record FoundNothingNamed(List<String> names) implements Premise {
         @Override
         public boolean holdsIn(Catalog catalog) {
@@ -197,7 +195,6 @@ public sealed interface Premise extends CatalogChange
 
     /** The catalog has this property under the key, or with null none. It also holds once the property's object is gone. */
     @Tag(91)
-    @Since(6)
     record HasProperty(CatalogEntry.Key key, @Nullable Property property) implements Premise {
         static HasProperty of(Property property) {
             return new HasProperty(property.key(), property);
@@ -218,7 +215,6 @@ public sealed interface Premise extends CatalogChange
     }
 
     @Tag(92)
-    @Since(6)
     record HasNoDependents(long view) implements Premise {
         @Override
         public boolean holdsIn(Catalog catalog) {
@@ -233,7 +229,6 @@ public sealed interface Premise extends CatalogChange
 
     /** No materialized view but these has this edition of a plain view or function in its plan, or has asked for a plan that does. */
     @Tag(95)
-    @Since(6)
     record HasNoOtherUsers(long edition, List<Long> relations, String subject) implements Premise {
         /** For the edition that this one replaces. If one of its own inputs comes to use it, that is refused as a cycle. */
         public static HasNoOtherUsers before(InlinedDef next, Catalog catalog) {

@@ -1,7 +1,6 @@
 package io.freshet.plan;
 
 import io.freshet.core.Frontier;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.access.Privilege;
 import io.freshet.plan.access.RoleChange;
@@ -92,7 +91,6 @@ public sealed interface Property extends CatalogEntry {
 
     /** A privilege was revoked from the object's owner. On a role, it is the default for the relations that the role makes. */
     @Tag(97)
-    @Since(6)
     record Renounced(long object, Privilege privilege) implements Property {
         @Override
         public Key key() {
@@ -112,7 +110,7 @@ public sealed interface Property extends CatalogEntry {
             long object,
             @Nullable Frontier heads,
             @Nullable Frontier floor,
-            @Since(6) @Nullable Frontier inherited) implements Property {
+            @Nullable Frontier inherited) implements Property {
         /**
          * What the view must have reached to be shown, so that its name's frontier goes back on no source. Its own latest moment stands
          * still while one of its sources is away, so that will do only if the name's earlier view stood still too.
@@ -146,7 +144,6 @@ public sealed interface Property extends CatalogEntry {
      * until the controller has ruled that out, and removed this.
      */
     @Tag(95)
-    @Since(6)
     record Passing(long object, long version) implements Property {
         @Override
         public Key key() {
@@ -161,7 +158,6 @@ public sealed interface Property extends CatalogEntry {
      * @param hidesTable whether that namesake is a built-in table, which a gateway uses without hearing from any shard
      */
     @Tag(98)
-    @Since(6)
     record Contested(QualifiedName name, long version, boolean hidesTable) implements Property {
         static Key keyOf(QualifiedName name, boolean hidesTable) {
             return new Key(Kind.CONTESTED, hidesTable ? 1 : 0, name.toString());
@@ -199,7 +195,6 @@ public sealed interface Property extends CatalogEntry {
      * @param last the furthest position of any source that has had the name, or -1. The log fills it in.
      */
     @Tag(96)
-    @Since(6)
     record FormerSource(String name, long droppedIn, long last) implements Property {
         public static Optional<FormerSource> named(String name, Catalog catalog) {
             return Optional.ofNullable((FormerSource) catalog.property(Kind.FORMER_SOURCE, 0, name));
@@ -222,9 +217,7 @@ public sealed interface Property extends CatalogEntry {
      * @param dropped the sink once it is dropped, and whatever the statement that dropped it may have named
      */
     @Tag(120)
-    @Since(6)
     record UnfinishedRun(SinkDef run, List<CatalogObject> dropped) implements Property {
-        public static final int SINCE_VERSION = 6;
 
         public UnfinishedRun(SinkDef run) {
             this(run, List.of());
@@ -278,7 +271,6 @@ public sealed interface Property extends CatalogEntry {
 
     /** A view has kept its name in place of a twin, and the two may yet trade back. See {@link Trades}. */
     @Tag(90)
-    @Since(6)
     record Traded(long object, long twin) implements Property {
         @Override
         public Key key() {
@@ -297,7 +289,6 @@ public sealed interface Property extends CatalogEntry {
      * @param database that of its {@link Upstream.Original original}, like the oid; empty if that is not known
      */
     @Tag(91)
-    @Since(6)
     record Departed(long object, long table, String database, long oid, List<RoleChange.SetPrivileges> lacked)
             implements Property {
         @Override

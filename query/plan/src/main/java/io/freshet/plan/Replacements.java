@@ -1,11 +1,9 @@
 package io.freshet.plan;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -92,7 +90,7 @@ public final class Replacements {
             long batch,
             @Nullable Boolean tied,
             @Nullable Boolean forced,
-            @Since(6) @Nullable Stage stage) {
+            @Nullable Stage stage) {
         Request at(Stage next) {
             return new Request(view, batch, true, forced, next);
         }
@@ -214,18 +212,9 @@ public final class Replacements {
         return !early.isEmpty() && early.stream().allMatch(request -> request.stage == Stage.PREPARED);
     }
 
-    /** The pending requests whose transactions have otherwise taken effect. Before version 6 any that is closing may be one. */
+    /** The pending requests whose transactions have otherwise taken effect.  */
     public List<ViewDef> committed() {
-        if (closing.isEmpty()) {
-            return List.of();
-        }
-        return ClusterVersion.spoken() >= 6
-                ? requestedAt(Stage.COMMITTED)
-                : requests.stream()
-                        .filter(request -> request.forced == null)
-                        .map(Request::view)
-                        .filter(view -> draftOf(view).filter(this::isClosing).isPresent())
-                        .toList();
+        return closing.isEmpty() ? List.of() : requestedAt(Stage.COMMITTED);
     }
 
     /** Fails with 40001 while a committed transaction's views have yet to take on this edition of a plain view or function. */
@@ -498,9 +487,7 @@ public final class Replacements {
             settle(batch);
         }
         switchesOf(own).forEach(members -> members.forEach(draft -> closing.add(draft.id())));
-        if (ClusterVersion.spoken() >= 6) {
-            requests.replaceAll(request -> request.batch == batch ? request.at(Stage.COMMITTED) : request);
-        }
+        requests.replaceAll(request -> request.batch == batch ? request.at(Stage.COMMITTED) : request);
     }
 
     /** Gives up the view's request, and those that are tied to it, unless their transaction has committed. */

@@ -1,6 +1,5 @@
 package io.freshet.plan;
 
-import io.freshet.core.ClusterVersion;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -9,11 +8,9 @@ import java.util.stream.Stream;
  * Marks what PostgreSQL would have dropped with a {@link Twins twin}, and Freshet has kept. A mark lasts until a statement finds its
  * object, which is just where PostgreSQL would have said that it doesn't exist.
  *
- * <p>Before version 6 the swap itself makes the marks, and they count once the twin that they name is gone.
  */
 public final class Sparing {
     private final Catalog catalog;
-    private final boolean marksAtSwap = ClusterVersion.spoken() < Trades.SINCE_VERSION;
 
     public Sparing(Catalog catalog) {
         this.catalog = catalog;
@@ -22,11 +19,9 @@ public final class Sparing {
     /** What a statement spares. */
     public List<Long> sparedBy(List<Premise> premises, List<CatalogChange> changes) {
         Set<Long> dropped = Trades.cascades(premises) ? Trades.dropped(changes) : Set.of();
-        return Stream.concat(
-                        new Trades(catalog)
-                                .confirmedBy(dropped)
-                                .flatMap(trade -> Dependents.withSinks(trade.object(), catalog).stream()),
-                        markedAtSwapFor(dropped))
+        return new Trades(catalog)
+                .confirmedBy(dropped)
+                .flatMap(trade -> Dependents.withSinks(trade.object(), catalog).stream())
                 .filter(id -> !dropped.contains(id))
                 .distinct()
                 .toList();
@@ -34,9 +29,8 @@ public final class Sparing {
 
     /** The marks that a statement ends, and then those that it makes. */
     public List<CatalogChange> marking(List<Premise> premises, List<CatalogChange> changes) {
-        Stream<Long> ended = Stream.concat(
-                premises.stream().flatMap(premise -> premise.found().stream()).filter(this::isMarked),
-                markedAtSwapFor(Trades.dropped(changes)));
+        Stream<Long> ended =
+                premises.stream().flatMap(premise -> premise.found().stream()).filter(this::isMarked);
         return Stream.<CatalogChange>concat(
                         ended.distinct()
                                 .map(id -> new CatalogChange.UnsetProperty(
@@ -54,10 +48,7 @@ public final class Sparing {
     /** What must still hold when a spared view is dropped with its dependents. Another statement may drop some of them first. */
     public List<Premise> stillSpared(long view) {
         return withDependents(view)
-                .<Premise>map(id -> marksAtSwap
-                        ? Premise.AtVersion.of(
-                                id, catalog.object(id).orElseThrow().toString(), catalog)
-                        : Premise.HasProperty.of(Property.Spared.of(id)))
+                .<Premise>map(id -> Premise.HasProperty.of(Property.Spared.of(id)))
                 .toList();
     }
 
@@ -67,12 +58,6 @@ public final class Sparing {
 
     private boolean isMarked(long object) {
         return catalog.property(CatalogEntry.Kind.SPARED, object, "") instanceof Property.Spared mark
-                && (mark.twin() == 0 || (marksAtSwap && !catalog.has(mark.twin())));
-    }
-
-    private Stream<Long> markedAtSwapFor(Set<Long> twins) {
-        return catalog.properties(Property.Spared.class)
-                .filter(mark -> marksAtSwap && twins.contains(mark.twin()))
-                .map(Property::object);
+                && mark.twin() == 0;
     }
 }

@@ -1,6 +1,5 @@
 package io.freshet.plan;
 
-import io.freshet.core.codec.Since;
 import io.freshet.expr.Datum;
 import org.jspecify.annotations.Nullable;
 
@@ -14,10 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param filledAt at a source, the position at which a joint transaction logged the table's first rows, ahead of those that it held
  */
 public record TableNotes(
-        long joint,
-        Datum held,
-        long reserved,
-        @Since(6) @Nullable Long filledAt) {
+        long joint, Datum held, long reserved, @Nullable Long filledAt) {
     public static final TableNotes NONE = new TableNotes(0, Datum.NULL, 0, null);
 
     public TableNotes withJoint(long number, Datum changes) {

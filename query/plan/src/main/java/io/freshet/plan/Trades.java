@@ -1,6 +1,5 @@
 package io.freshet.plan;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.plan.access.Need;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,7 +22,6 @@ import java.util.stream.Stream;
  * </ul>
  */
 public final class Trades {
-    static final int SINCE_VERSION = 6;
 
     private final Catalog catalog;
 
@@ -98,9 +96,7 @@ public final class Trades {
 
     /** Keeps a statement from committing beside a trade, or a trade back, of a view that it drops or replaces. */
     public List<Premise> guards(List<Premise> premises, List<CatalogChange> changes) {
-        if (ClusterVersion.spoken() < SINCE_VERSION) {
-            return List.of();
-        }
+
         Set<Long> dropped = dropped(changes);
         Set<Long> named = named(premises);
         return Stream.<Premise>concat(

@@ -1,6 +1,5 @@
 package io.freshet.plan;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.plan.access.Privilege;
 import io.freshet.plan.access.RoleChange;
 import io.freshet.plan.access.RoleDef;
@@ -36,9 +35,7 @@ public final class Twins {
         return committed
                 .relationNamed(name)
                 .filter(old -> old != made && catalog.relationNamed(name).isEmpty() && canStandFor(old, made))
-                .flatMap(old -> ClusterVersion.spoken() >= Trades.SINCE_VERSION
-                        ? openTrade(new CatalogChange.Trade(old, made, name))
-                        : finalTrade(new CatalogChange.Trade(old, made, name), committed));
+                .flatMap(old -> openTrade(new CatalogChange.Trade(old, made, name)));
     }
 
     private Optional<List<CatalogChange>> openTrade(CatalogChange.Trade trade) {
@@ -66,10 +63,6 @@ public final class Twins {
             changes.add(new CatalogChange.UnsetProperty(traded.key()));
         }
         return Optional.of(changes);
-    }
-
-    private Optional<List<CatalogChange>> finalTrade(CatalogChange.Trade trade, Catalog committed) {
-        return committed.has(trade.other()) ? Optional.empty() : Optional.of(new FinalTrades(catalog).making(trade));
     }
 
     /** Whether nothing would be lost if one view took the place of another. */

@@ -1,8 +1,6 @@
 package io.freshet.plan;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.Hashing;
-import io.freshet.core.codec.Since;
 import io.freshet.expr.Collation;
 import java.util.Collections;
 import java.util.List;
@@ -44,7 +42,7 @@ public record Upstream(
         @Nullable List<Integer> otherKey,
         @Nullable Original original,
         @Nullable Long namesake,
-        @Since(6) @Nullable List<Long> earlierNamesakes) {
+        @Nullable List<Long> earlierNamesakes) {
     public static final long COPYING = Long.MAX_VALUE;
 
     /**
@@ -231,8 +229,6 @@ public record Upstream(
                 otherKey,
                 original,
                 namesakes.isEmpty() ? null : namesakes.getFirst(),
-                namesakes.size() > 1 && ClusterVersion.spoken() >= 6
-                        ? List.copyOf(namesakes.subList(1, namesakes.size()))
-                        : null);
+                namesakes.size() > 1 ? List.copyOf(namesakes.subList(1, namesakes.size())) : null);
     }
 }

@@ -485,7 +485,7 @@ public record ViewDef(
                 || (hasTextOf(made)
                         && failure == null
                         && meanings().equals(made.meanings())
-                        && !made.words().mayFixTime(sql));
+                        && !made.words().mayFixTime());
     }
 
     private boolean hasTextOf(ViewDef other) {

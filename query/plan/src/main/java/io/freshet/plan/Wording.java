@@ -1,12 +1,9 @@
 package io.freshet.plan;
 
-import io.freshet.core.ClusterVersion;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,12 +19,9 @@ public record Wording(
         List<Mention> mentions,
         List<Long> editions,
         boolean renamesColumns,
-        @Since(6) @Nullable Boolean fixesTime) {
+        @Nullable Boolean fixesTime) {
     /** For a query of an earlier release, whose names without a schema are in {@code public}. */
     public static final Wording NONE = new Wording(List.of(), List.of(), false, null);
-
-    /** All that there is to go by before version 6. */
-    private static final Pattern RELATIVE_TIME = Pattern.compile("(?i)\\b(now|today|tomorrow|yesterday)\\b(?!\\s*\\()");
 
     /**
      * A name between two offsets of the text.
@@ -51,11 +45,9 @@ public record Wording(
         CALL,
         /** In a literal of {@code regnamespace}. */
         @Tag(4)
-        @Since(6)
         SCHEMA,
         /** An index or a role in a literal, which doesn't keep it from being dropped. */
         @Tag(5)
-        @Since(6)
         UNHELD;
 
         public boolean isOfRelation() {
@@ -64,9 +56,8 @@ public record Wording(
     }
 
     /** For a text that has just been bound: whether the same text meant another time when it was written before. */
-    public boolean mayFixTime(String sql) {
-        return fixesTime != null
-                || (ClusterVersion.spoken() < 6 && RELATIVE_TIME.matcher(sql).find());
+    public boolean mayFixTime() {
+        return fixesTime != null;
     }
 
     public Optional<Mention> at(int start) {

@@ -1,6 +1,5 @@
 package io.freshet.plan;
 
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.expr.Expr;
 import java.util.List;
@@ -68,7 +67,7 @@ public sealed interface Write {
      * @param restarts true if the table's serial numbers start from 1 again, and otherwise null
      */
     @Tag(6)
-    record Truncate(TableDef table, @Since(6) @Nullable Boolean restarts) implements Write {
+    record Truncate(TableDef table, @Nullable Boolean restarts) implements Write {
         public Truncate(TableDef table) {
             this(table, null);
         }

@@ -114,6 +114,6 @@ class EffectsTest {
         """)
     void aDefinitionKnowsWhetherItsOwnTextFixesATime(String query, boolean fixes) {
         Catalog made = catalog.define("CREATE MATERIALIZED VIEW v AS " + query).catalog();
-        assertThat(made.view("v").orElseThrow().words().mayFixTime("")).isEqualTo(fixes);
+        assertThat(made.view("v").orElseThrow().words().mayFixTime()).isEqualTo(fixes);
     }
 }

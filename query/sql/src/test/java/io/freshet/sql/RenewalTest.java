@@ -56,16 +56,6 @@ class RenewalTest {
     }
 
     @Test
-    void theRaiseToVersion6ReplacesAViewWithAList() {
-        ViewDef old = view("SELECT string_agg(c, '') FROM s.t").atVersion(5);
-        catalog = catalog.apply(List.of(new CatalogChange.CreateView(old)));
-
-        catalog = catalog.apply(Replanner.raise(catalog, old, 6, _ -> {}, ids::incrementAndGet));
-
-        assertThat(catalog.replacements().drafts()).hasSize(1);
-    }
-
-    @Test
     void aRaiseKeepsTheViewsThatMeanTheSameAndShowsTheOthersUntilTheyAreReplaced() {
         int raised = ClusterVersion.spoken() + 1;
         ViewDef same = view(FIRST_TWO);
@@ -356,25 +346,6 @@ class RenewalTest {
 
     private void define(String statements) {
         Stream.of(statements.split("; ")).forEach(sql -> catalog = catalog.apply(bind(catalog, sql)));
-    }
-
-    @Test
-    void aFunctionIsAheadUntilItsUsersHaveSwitched() {
-        for (String made : List.of(
-                "FUNCTION inner_one(n int) RETURNS int RETURN n",
-                "FUNCTION helper(n int) RETURNS int RETURN -n",
-                "VIEW plain AS SELECT inner_one(id::int) FROM s.t",
-                "MATERIALIZED VIEW kept AS TABLE plain",
-                "OR REPLACE FUNCTION inner_one(n int) RETURNS int RETURN helper(n)")) {
-            catalog = catalog.apply(bind(catalog, "CREATE " + made));
-        }
-        Catalog switched = catalog.preview(catalog.replacements().requested());
-
-        assertThat(catalog.inlined())
-                .noneMatch(each -> switched.isAheadOfItsUsers(each.id()))
-                .filteredOn(each -> catalog.isAheadOfItsUsers(each.id()))
-                .map(each -> each.name().name())
-                .containsExactly("inner_one");
     }
 
     private void tradeFinally(String kind, String name, String query, String aside) {

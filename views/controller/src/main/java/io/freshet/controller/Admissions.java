@@ -101,6 +101,12 @@ final class Admissions {
             if (current.isNewsTo(state.membership())) {
                 // An operator has moved one of the controller's voters. A new epoch takes that to every node.
                 record(current.with(current.shards()), () -> {});
+            } else if (current.spokenVersion() < env.current().version().own().oldest()) {
+                // No earlier release can serve with the converted folders, so nothing is gained by waiting for a raise.
+                record(
+                        current.apply(Membership.Change.raisingTo(
+                                env.current().version().own().newest())),
+                        () -> {});
             } else if (env.current().version().get() > current.spokenVersion()) {
                 // Converting an earlier release's folders has raised the nodes already.
                 record(

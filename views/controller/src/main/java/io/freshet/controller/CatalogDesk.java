@@ -5,7 +5,6 @@ import io.freshet.consensus.write.Stamp;
 import io.freshet.controller.ControllerState.Command;
 import io.freshet.controller.ControllerState.Effect;
 import io.freshet.controller.protocol.CatalogWrites;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
@@ -14,7 +13,6 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.CatalogDelta;
 import io.freshet.plan.Restoration;
-import io.freshet.plan.ViewDef;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -37,31 +35,16 @@ final class CatalogDesk {
             "the definitions that one transaction changes may take at most " + (ReplicatedGroup.MAX_COMMAND_BYTES >> 20)
                     + " MiB");
 
-    /** Finds out which gateways are out of reach, for the changes that none may miss. */
-    interface RollCall {
-        boolean isNeededFor(CatalogDelta change);
-
-        /** Calls back with those that have not got this version in good time. */
-        void take(long version, Consumer<List<String>> then);
-    }
-
-    /** @param refusal null if the change needs no roll call, or has had it */
-    private record Turn(
-            Supplier<Command.CommitCatalog> command,
-            Consumer<Effect> then,
-            @Nullable Function<SqlError, Command.CommitCatalog> refusal) {}
+    private record Turn(Supplier<Command.CommitCatalog> command, Consumer<Effect> then) {}
 
     private final ControllerState state;
     private final BiConsumer<Command, Consumer<Effect>> proposer;
     private final CatalogBudget budget;
-    private final RollCall rollCall;
+
     private final Deque<Turn> waiting = new ArrayDeque<>();
     private boolean isChanging;
-    private boolean isCallingRoll;
 
-    CatalogDesk(
-            ControllerState state, long limitBytes, BiConsumer<Command, Consumer<Effect>> proposer, RollCall rollCall) {
-        this.rollCall = rollCall;
+    CatalogDesk(ControllerState state, long limitBytes, BiConsumer<Command, Consumer<Effect>> proposer) {
         this.budget = new CatalogBudget(limitBytes);
         this.state = state;
         this.proposer = proposer;
@@ -69,7 +52,7 @@ final class CatalogDesk {
 
     /** A client's change that is refused still goes through the log, since an earlier leader may have let it in. */
     void write(long writer, CatalogWrites.Change change, Consumer<CatalogWrites.Reply> answer) {
-        take(new Turn(
+        take(
                 () -> {
                     Command.CommitCatalog command = commandFor(writer, whole(change), state.catalog(), after -> {
                         if (!Boolean.TRUE.equals(change.restored())) {
@@ -80,38 +63,13 @@ final class CatalogDesk {
                             ? command
                             : refusal(writer, change, TOO_BIG);
                 },
-                effect -> answer.accept(replyTo(change.stamp().id(), effect)),
-                reason -> refusal(writer, change, reason)));
-    }
-
-    /**
-     * Before version 6 nothing is filled ahead, so the users of a plain view or function follow it once they are filled. Gateways renew any
-     * that are given up, which takes a query that the catalog has.
-     */
-    private boolean mayFollowLater(List<CatalogChange> changes) {
-        List<CatalogChange> rest = changes.stream()
-                .filter(each -> !(each instanceof CatalogChange.DefineInlined))
-                .toList();
-        return ClusterVersion.spoken() < 6
-                && CatalogChange.onlyReplace(rest)
-                && rest.stream()
-                        .allMatch(each ->
-                                !(each instanceof CatalogChange.ReplaceView(ViewDef view)) || onlyFollows(view));
-    }
-
-    private boolean onlyFollows(ViewDef view) {
-        return state.catalog()
-                .viewOfRelation(view.relation())
-                .filter(present -> present.isWrittenAs(view)
-                        && !view.words().editions().containsAll(present.words().editions()))
-                .isPresent();
+                effect -> answer.accept(replyTo(change.stamp().id(), effect)));
     }
 
     /** A replacement that commits beside anything else must never be given up, or shown later than the rest. */
     private CatalogWrites.Change whole(CatalogWrites.Change change) {
         List<CatalogChange> changes = new ArrayList<>(change.changes());
         if (!CatalogChange.onlyReplace(changes)
-                && !mayFollowLater(changes)
                 && changes.stream().anyMatch(CatalogChange.ReplaceView.class::isInstance)) {
             changes.add(new CatalogChange.SwitchAtOnce());
         }
@@ -171,32 +129,15 @@ final class CatalogDesk {
     }
 
     private void take(Supplier<Command.CommitCatalog> command, Consumer<Effect> then) {
-        take(new Turn(command, then, null));
-    }
-
-    private void take(Turn turn) {
-        waiting.add(turn);
+        waiting.add(new Turn(command, then));
         proceed();
     }
 
     private void proceed() {
-        while (!isChanging) {
-            Turn turn = waiting.stream()
-                    .filter(each -> !isCallingRoll || each.refusal == null)
-                    .findFirst()
-                    .orElse(null);
-            if (turn == null) {
-                return;
-            }
-
-            waiting.remove(turn);
+        while (!isChanging && !waiting.isEmpty()) {
+            Turn turn = waiting.remove();
             Command.CommitCatalog command = turn.command.get();
-            CatalogDelta delta = command.delta();
-            isChanging = delta != null;
-            if (delta != null && turn.refusal != null && rollCall.isNeededFor(delta)) {
-                callRoll(turn, turn.refusal);
-                return;
-            }
+            isChanging = command.delta() != null;
 
             proposer.accept(
                     command,
@@ -207,31 +148,6 @@ final class CatalogDesk {
                                 proceed();
                             }));
         }
-    }
-
-    /**
-     * Gateways answer each new version, so an empty change asks them. No client's later change overtakes this one meanwhile. The
-     * controller's own do, since readers may be waiting for them.
-     */
-    private void callRoll(Turn turn, Function<SqlError, Command.CommitCatalog> refusal) {
-        isCallingRoll = true;
-        proposer.accept(commandFor(List.of(), null, state.catalog()), _ -> {
-            rollCall.take(state.catalog().version(), absent -> {
-                waiting.addFirst(new Turn(
-                        absent.isEmpty() ? turn.command : () -> refusal.apply(missedBy(absent)), turn.then, null));
-                isCallingRoll = false;
-                proceed();
-            });
-            isChanging = false;
-            proceed();
-        });
-    }
-
-    private static SqlError missedBy(List<String> gateways) {
-        return new SqlError(
-                SqlState.CANNOT_CONNECT_NOW,
-                "no name can get a new meaning while " + String.join(", ", gateways) + " can't be reached",
-                "It would go on showing the old one. Bring it back, stop it or drain it, and raise the cluster's version.");
     }
 
     private static CatalogWrites.Reply replyTo(long request, Effect effect) {

@@ -1,12 +1,9 @@
 package io.freshet.controller;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
-import io.freshet.plan.CatalogDelta;
 import io.freshet.plan.LostRights;
 import io.freshet.plan.Premise;
-import io.freshet.plan.Property;
 import io.freshet.plan.access.RoleChange;
 import io.freshet.plan.access.RoleDef;
 import io.freshet.runtime.Env;
@@ -28,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Knows which version of the catalog each gateway has, so that DDL can be answered once they all plan with it. A gateway that is cut
  * off can't tell a missed REVOKE from a dead controller, and goes on serving. So it is the statement that must not report success.
  */
-final class CatalogSpread implements CatalogDesk.RollCall {
+final class CatalogSpread {
     /** A gateway that takes longer is paused or cut off. Its stale plans are still safe, so nobody waits for it until it is heard again. */
     private static final Duration PATIENCE = Duration.ofMillis(500);
 
@@ -108,19 +105,6 @@ final class CatalogSpread implements CatalogDesk.RollCall {
         }
     }
 
-    /** Before version 6, no shard can tell a gateway that it has missed a name's new meaning. */
-    @Override
-    public boolean isNeededFor(CatalogDelta change) {
-        return ClusterVersion.spoken() < 6
-                && change.written()
-                        .anyMatch(entry -> entry instanceof Property.Naming naming && naming.heads() == null);
-    }
-
-    @Override
-    public void take(long version, Consumer<List<String>> then) {
-        whenEnforced(version, then);
-    }
-
     private boolean mayRepeatAnUnheardOne(LostRights change) {
         return lacking(firstVersion).isEmpty()
                 ? !narrowedNames.isEmpty() && change.changedNames().stream().anyMatch(narrowedNames::containsKey)
@@ -163,7 +147,7 @@ final class CatalogSpread implements CatalogDesk.RollCall {
     }
 
     /** Waits for every gateway of the cluster, even one that has no link, and gives the names of those that it gave up on. */
-    private void whenEnforced(long version, Consumer<List<String>> then) {
+    void whenEnforced(long version, Consumer<List<String>> then) {
         Waiter waiter = new Waiter(() -> lacking(version).isEmpty(), () -> then.accept(lacking(version)));
         waiters.add(waiter);
         env.schedule(PATIENCE_FOR_RIGHTS.minus(PATIENCE), () -> finish(waiter));

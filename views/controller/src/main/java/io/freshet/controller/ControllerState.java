@@ -16,7 +16,6 @@ import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.core.codec.Codec;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
@@ -124,7 +123,6 @@ final class ControllerState {
                 implements Command {}
 
         /** An encoded change of formats 2 to 4, and the format of the last release that replayed it, if that was not 0.4.0. */
-        @Since(6)
         @Tag(50)
         record AsReadIn(int format, byte[] command) implements Command {}
     }

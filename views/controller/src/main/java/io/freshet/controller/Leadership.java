@@ -133,7 +133,7 @@ final class Leadership {
                 Cadence.of(env.config()).grace());
         sizes = new TableSizes(env, probes);
         watchers = new Watchers(env, group, state, finder, clock);
-        desk = new CatalogDesk(state, CatalogBudget.USUAL_LIMIT_BYTES, this::propose, watchers.spread());
+        desk = new CatalogDesk(state, CatalogBudget.USUAL_LIMIT_BYTES, this::propose);
         droppedTables = new DroppedTables(env, state, probes, desk, command -> propose(command, _ -> {}));
         planner = new Planner(state.moments(), 1 + standbys, env.random());
         dispatcher = new Dispatcher(workers, succession, planner.saved(), env::config);

@@ -87,7 +87,7 @@ final class PassingNames {
         if (!hidingVersions.isEmpty() && !isCallingRoll) {
             // This finds out which gateways have ended.
             isCallingRoll = true;
-            gateways.take(hidingVersions.last(), _ -> isCallingRoll = false);
+            gateways.whenEnforced(hidingVersions.last(), _ -> isCallingRoll = false);
         }
         if (!isChanging
                 && ((!versions.isEmpty() && isHeard(versions.first()))

@@ -7,27 +7,24 @@ import io.freshet.controller.protocol.CatalogWrites;
 import io.freshet.core.SqlState;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.CatalogChange;
-import io.freshet.plan.CatalogDelta;
-import io.freshet.plan.CatalogEntry;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.Premise;
 import io.freshet.plan.QualifiedName;
 import io.freshet.plan.TableDef;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CatalogDeskTest {
     private static final int LIMIT_BYTES = 100_000;
-    private static final long ANNOUNCED = 9;
+
     private static final List<ColumnDef> COLUMNS = List.of(ColumnDef.of("id", SqlType.INT8));
 
     private final ControllerState state = new ControllerState(List.of("a"), _ -> {});
     private final List<Runnable> log = new ArrayList<>();
     private final List<CatalogWrites.Reply> replies = new ArrayList<>();
-    private final List<Consumer<List<String>>> rollCalls = new ArrayList<>();
+
     private CatalogDesk desk = deskWith(LIMIT_BYTES);
     private long requests;
 
@@ -89,49 +86,8 @@ class CatalogDeskTest {
                 .isInstanceOf(CatalogWrites.Changed.class);
     }
 
-    @Test
-    void aChangeThatNoGatewayMayMissKeepsItsTurnAndIsRefusedWhileOneIsAway() {
-        send(requests++, Stamp.Attempt.FIRST, create(ANNOUNCED));
-        send(requests++, Stamp.Attempt.FIRST, create(1));
-        commit();
-        assertThat(replies).isEmpty();
-
-        long version = state.catalog().version();
-        desk.change(List.of(), () -> {});
-        commit();
-        assertThat(state.catalog().version())
-                .as("after the controller's own change")
-                .isEqualTo(version + 1);
-
-        rollCalls.removeFirst().accept(List.of("gateway-2"));
-        commit();
-        assertThat(state.catalog().tables()).extracting(TableDef::id).containsExactly(1L);
-        assertThat(replies.getFirst()).isInstanceOf(CatalogWrites.Refused.class);
-
-        write(create(ANNOUNCED));
-        rollCalls.removeFirst().accept(List.of());
-        commit();
-        assertThat(state.catalog().table(ANNOUNCED)).isPresent();
-    }
-
     private CatalogDesk deskWith(long limitBytes) {
-        return new CatalogDesk(
-                state,
-                limitBytes,
-                (command, done) -> log.add(() -> done.accept(state.apply(command))),
-                new CatalogDesk.RollCall() {
-                    @Override
-                    public boolean isNeededFor(CatalogDelta change) {
-                        return change.written()
-                                .anyMatch(entry ->
-                                        entry instanceof CatalogEntry.Table(TableDef table) && table.id() == ANNOUNCED);
-                    }
-
-                    @Override
-                    public void take(long version, Consumer<List<String>> then) {
-                        rollCalls.add(then);
-                    }
-                });
+        return new CatalogDesk(state, limitBytes, (command, done) -> log.add(() -> done.accept(state.apply(command))));
     }
 
     private static CatalogChange create(long id) {

@@ -3,7 +3,6 @@ package io.freshet.store;
 import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.core.Check;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.Tombstones;
 import io.freshet.runtime.Env;
@@ -374,7 +373,7 @@ public final class StoreAdmin {
                     closedViews,
                     new Command.Moves(map.version(), arriving.toLongArray(), elsewhere.toLongArray()),
                     frozenViews,
-                    namesVersion > 0 && ClusterVersion.spoken() >= 6 ? namesVersion : null,
+                    namesVersion > 0 ? namesVersion : null,
                     droppedSources.isEmpty() ? null : droppedSources));
         }
     }

@@ -2,7 +2,6 @@ package io.freshet.consensus.client;
 
 import io.freshet.consensus.write.Stamp;
 import io.freshet.core.Check;
-import io.freshet.core.ClusterVersion;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.net.Link;
 import io.freshet.runtime.net.Protocol;
@@ -174,7 +173,7 @@ public final class LeaderSessions {
 
         @Override
         public void tellReached(long reign, long index) {
-            if (index > toldIndex && ClusterVersion.spoken() >= 6) {
+            if (index > toldIndex) {
                 toldIndex = index;
                 link.send(new SessionFrame.Reached(reign, index));
             }

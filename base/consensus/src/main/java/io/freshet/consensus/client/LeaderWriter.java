@@ -1,7 +1,6 @@
 package io.freshet.consensus.client;
 
 import io.freshet.consensus.write.Stamp;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.runtime.Env;
@@ -254,10 +253,7 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
     /** A reading that was slow to come makes the client seem gone for longer, which is safe. */
     private Stamp.@Nullable Delay delayOf(WriteRequest<Q, R> request) {
         Requester client = request.requester;
-        return client != null
-                        && reading != null
-                        && ClusterVersion.spoken() >= 6
-                        && silences.hasHeldUp(client, env.nanoTime())
+        return client != null && reading != null && silences.hasHeldUp(client, env.nanoTime())
                 ? new Stamp.Delay(
                         reading.leaderNanos() - (reading.receivedNanos() - client.seenNanos()),
                         env.nanoTime() - client.arrivedNanos())

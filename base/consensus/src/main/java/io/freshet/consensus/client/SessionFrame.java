@@ -1,6 +1,5 @@
 package io.freshet.consensus.client;
 
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.runtime.net.Protocol;
 import java.time.Duration;
@@ -53,6 +52,5 @@ sealed interface SessionFrame {
 
     /** No later message rests on more of the log than this bookmark, until the next such frame. */
     @Tag(10)
-    @Since(6)
     record Reached(long reign, long index) implements SessionFrame {}
 }

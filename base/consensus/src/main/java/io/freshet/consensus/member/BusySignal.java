@@ -1,7 +1,6 @@
 package io.freshet.consensus.member;
 
 import io.freshet.consensus.raft.RaftEngine;
-import io.freshet.core.ClusterVersion;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.net.Link;
 import io.freshet.runtime.net.Protocol;
@@ -53,9 +52,7 @@ final class BusySignal {
     }
 
     private void look(Env own, LongSupplier cpu) {
-        if (ClusterVersion.spoken() < 6) {
-            return;
-        }
+
         long silentNanos = own.nanoTime() - beatNanos;
         long before = cpuNanos;
         cpuNanos = cpu.getAsLong();

@@ -5,7 +5,6 @@ import io.freshet.consensus.raft.RaftMessage;
 import io.freshet.consensus.storage.LogPosition;
 import io.freshet.consensus.storage.Origin;
 import io.freshet.consensus.storage.Reigns;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.runtime.health.Health;
 import java.util.Map;
@@ -75,6 +74,5 @@ sealed interface PeerMessage {
 
     /** The sender's loop is in a long turn, and computing. See {@link BusySignal}. */
     @Tag(11)
-    @Since(6)
     record Busy() implements PeerMessage {}
 }

@@ -1,6 +1,5 @@
 package io.freshet.consensus.write;
 
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 
 /** What one log, or all of them, can say of a transaction that has an id. */
@@ -21,6 +20,5 @@ public enum Fate {
     UNISSUED,
     /** It is aborted here, and no other source can have committed it. */
     @Tag(6)
-    @Since(6)
     ABORTED_AT_ITS_SOURCE
 }

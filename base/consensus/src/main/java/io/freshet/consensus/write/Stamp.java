@@ -1,6 +1,5 @@
 package io.freshet.consensus.write;
 
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +13,7 @@ public record Stamp(
         long id,
         long answeredBelow,
         Attempt attempt,
-        @Since(6) @Nullable Delay delay) {
+        @Nullable Delay delay) {
     public Stamp(long id, long answeredBelow, Attempt attempt) {
         this(id, answeredBelow, attempt, null);
     }

@@ -16,16 +16,17 @@ public final class CurrentConfig {
     /**
      * That of a real process.
      *
-     * @throws VersionException if this build doesn't speak the file's cluster version
+     * @throws VersionException if the file's cluster version is too new for this build
      */
     public CurrentConfig(ClusterConfig file) {
         this(file, Versions.OF_THIS_BUILD, ClusterVersion::raiseTo);
     }
 
-    /** That of a process whose build speaks these versions. {@code allow} is told of each that it comes to speak. */
+    /** That of a process whose build speaks these versions. {@code allow} is told of each that it comes to speak. An older cluster is
+     * converted as it starts, so it speaks the oldest of them at once. */
     public CurrentConfig(ClusterConfig file, Versions own, IntConsumer allow) {
         this.config = file;
-        this.version = new SpokenVersion(file.spokenVersion(), own, allow);
+        this.version = new SpokenVersion(Math.max(file.spokenVersion(), own.oldest()), own, allow);
     }
 
     public SpokenVersion version() {

@@ -1,7 +1,6 @@
 package io.freshet.runtime.config;
 
 import io.freshet.core.Versions;
-import io.freshet.core.codec.Since;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,7 +27,7 @@ public record Membership(
         @Nullable Long moves,
         @Nullable Long restores,
         @Nullable Integer clusterVersion,
-        @Since(6) @Nullable List<Blueprint.Pool> appliedMachines) {
+        @Nullable List<Blueprint.Pool> appliedMachines) {
     /** Earlier than every change. */
     public static final Membership NONE =
             new Membership(0, List.of(), ShardMap.founding(List.of()), null, null, null, null);
@@ -49,7 +48,7 @@ public record Membership(
             List<String> remove,
             long restores,
             int clusterVersion,
-            @Since(6) @Nullable List<Blueprint.Pool> machines) {
+            @Nullable List<Blueprint.Pool> machines) {
         public static Change joining(List<NodeSpec> nodes) {
             return new Change(nodes, List.of(), List.of(), 0, 0, null);
         }

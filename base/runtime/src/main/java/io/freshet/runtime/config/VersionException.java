@@ -10,6 +10,6 @@ public final class VersionException extends RuntimeException {
         super("the cluster is at version " + version + ", and this build speaks only " + own + ": "
                 + (version > own.newest()
                         ? "install the release that it was upgraded to"
-                        : "upgrade it to the releases between first"));
+                        : "stop every node, and start them with this release"));
     }
 }

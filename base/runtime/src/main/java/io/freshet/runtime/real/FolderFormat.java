@@ -37,7 +37,7 @@ public final class FolderFormat {
      * Stamps an empty folder or that of an earlier release, and checks any other. One rename does it, before any data
      * is written, so a crash leaves a folder that is wholly of the old version or is marked as the new.
      *
-     * @param role the controller is the only one whose log the releases read differently
+     * @param role the controller is the only one whose log the releases before cluster versions read differently
      * @throws IOException with a one-line message, if the folder is of another version
      */
     static void check(Path folder, Role role) throws IOException {
@@ -57,7 +57,11 @@ public final class FolderFormat {
             Inheritance.mark(disk);
         }
         if (found < OWN.oldest()) {
-            FolderStamp.change(disk, _ -> new FolderStamp(OWN.oldest(), role == Role.CONTROLLER ? found : null));
+            boolean isReadByItsRules = role == Role.CONTROLLER && found < Versions.FIRST;
+            FolderStamp.change(
+                    disk,
+                    stamp -> new FolderStamp(
+                            OWN.oldest(), isReadByItsRules ? Integer.valueOf(found) : stamp.converting()));
         }
     }
 

@@ -51,13 +51,13 @@ final class Host implements AdminService.Controls {
     private volatile Faults faults = Faults.NONE;
     private long nextWarningNanos = System.nanoTime();
 
-    Host(ClusterConfig config, NodeSpec self, FolderDisk disk, Consumer<Throwable> onFailure) {
-        this.config = config;
+    Host(CurrentConfig current, NodeSpec self, FolderDisk disk, Consumer<Throwable> onFailure) {
+        this.config = current.get();
         this.self = self;
         this.disk = disk;
         this.encryption = new LinkEncryption(config);
         this.onFailure = onFailure;
-        this.current = new CurrentConfig(config);
+        this.current = current;
         config.nodes().forEach(this::relocate);
         var _ = current.listen(() -> current.get().nodes().forEach(this::relocate));
         this.pool = new ThreadPool(self.name(), this::guard);

@@ -81,7 +81,12 @@ public final class NettyEnv implements Env {
      * @param onFailure gets any exception that escapes a callback
      */
     public static NettyEnv tool(ClusterConfig config, String name, Consumer<Throwable> onFailure) {
-        return new NettyEnv(new Host(config, NodeSpec.tool(name), new FolderDisk(Path.of("")), onFailure), "main");
+        return tool(new CurrentConfig(config), name, onFailure);
+    }
+
+    /** The same, for one that speaks other versions than its build's. */
+    public static NettyEnv tool(CurrentConfig current, String name, Consumer<Throwable> onFailure) {
+        return new NettyEnv(new Host(current, NodeSpec.tool(name), new FolderDisk(Path.of("")), onFailure), "main");
     }
 
     /** The Netty loop. Its channels must be of the classes that {@link Sockets} names. */

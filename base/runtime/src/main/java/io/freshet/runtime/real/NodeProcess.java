@@ -9,6 +9,7 @@ import io.freshet.runtime.admin.AdminService;
 import io.freshet.runtime.admin.MembershipRelay;
 import io.freshet.runtime.admin.WallClock;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.CurrentConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.VersionException;
 import io.freshet.runtime.disk.DiskException;
@@ -67,7 +68,7 @@ public final class NodeProcess implements AutoCloseable {
             Consumer<Throwable> onFailure)
             throws IOException {
         FolderDisk disk = new FolderDisk(folder, onFailure);
-        Host host = new Host(config, config.node(name), disk, onFailure);
+        Host host = new Host(new CurrentConfig(config), config.node(name), disk, onFailure);
         NodeProcess process = new NodeProcess(host, lock(folder));
         NettyEnv door = new NettyEnv(host, "door");
         NettyEnv main = new NettyEnv(host, "main");

@@ -46,9 +46,15 @@ class NodeFolderTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"SOURCE, format-5", "CONTROLLER, format-5-from-4"})
-    void aFolderOfFormat4IsConvertedWithNothingToRebuildAndRaisesNoVersion(Role role, String stamp) throws IOException {
-        Files.createFile(scratch.resolve("format-4"));
+    @CsvSource({
+        "SOURCE, format-4, format-6",
+        "CONTROLLER, format-4, format-6-from-4",
+        "CONTROLLER, format-5, format-6",
+        "CONTROLLER, format-5-from-3, format-6-from-3"
+    })
+    void aFolderOfFormat4Or5IsConvertedWithNothingToRebuildAndRaisesNoVersion(Role role, String found, String stamp)
+            throws IOException {
+        Files.createFile(scratch.resolve(found));
         FolderDisk disk = new FolderDisk(scratch);
         FolderFormat.check(scratch, role);
         FolderFormat.check(scratch, role);

@@ -5,7 +5,6 @@ import io.freshet.connect.api.ReusedPositions;
 import io.freshet.connect.api.Standing;
 import io.freshet.connect.api.Timeline;
 import io.freshet.core.codec.Codec;
-import io.freshet.core.codec.Since;
 import io.freshet.postgres.server.History;
 import java.util.Comparator;
 import java.util.List;
@@ -48,7 +47,7 @@ record Provenance(
             @Nullable List<Long> runs,
             @Nullable List<History.Promotion> promotions,
             @Nullable Map<Long, Long> reaches,
-            @Since(6) @Nullable ReusedPositions reused) {}
+            @Nullable ReusedPositions reused) {}
 
     Provenance(Timeline timeline, long resyncs, long describedAt, byte[] ledger, @Nullable ReusedPositions reused) {
         this(timeline, resyncs, describedAt, ledger, null, null, null, reused);

@@ -6,7 +6,6 @@ import io.freshet.connect.api.Origin;
 import io.freshet.connect.api.ReusedPositions;
 import io.freshet.connect.api.Stall;
 import io.freshet.connect.api.Standing;
-import io.freshet.core.ClusterVersion;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.Upstream;
@@ -92,9 +91,7 @@ final class Snapshot {
 
     /** A server that has restarted may have been taken back, if only to the last commit. */
     private @Nullable ReusedPositions reused(History history, long shown) throws SQLException {
-        if (ClusterVersion.spoken() < 6) {
-            return null;
-        }
+
         Provenance earlier = Provenance.of(log);
         ReusedPositions already = earlier == null ? null : earlier.reused();
         long shared = earlier == null || !earlier.hasSeen(pending.control().startedAt())

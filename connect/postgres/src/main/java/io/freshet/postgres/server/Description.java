@@ -1,7 +1,6 @@
 package io.freshet.postgres.server;
 
 import io.freshet.core.Check;
-import io.freshet.core.ClusterVersion;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
 import io.freshet.postgres.server.CatalogRows.ColumnRow;
@@ -186,7 +185,7 @@ final class Description {
                 entry != null && entry.hasFilter() ? entry.oid() : 0,
                 rowOf(leaf).storage(),
                 ownKey,
-                ClusterVersion.spoken() < 6 ? null : keyIndex);
+                keyIndex);
     }
 
     private List<String> fieldsOf(Node sender) {

@@ -1,6 +1,5 @@
 package io.freshet.postgres.server;
 
-import io.freshet.core.codec.Since;
 import io.freshet.expr.Collation;
 import io.freshet.expr.SqlType;
 import java.util.List;
@@ -126,7 +125,7 @@ public record Layout(String stamp, List<Table> tables) {
             long filter,
             Storage storage,
             @Nullable List<String> ownKey,
-            @Since(6) @Nullable Long keyIndex) {}
+            @Nullable Long keyIndex) {}
 
     /**
      * Where a leaf's rows are.

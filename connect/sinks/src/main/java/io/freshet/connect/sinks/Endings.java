@@ -4,7 +4,6 @@ import io.freshet.connect.sinks.LastCommits.Account;
 import io.freshet.connect.sinks.LastCommits.Question;
 import io.freshet.connect.sinks.LastCommits.Verdict;
 import io.freshet.controller.client.ControllerClient;
-import io.freshet.core.ClusterVersion;
 import io.freshet.plan.SinkDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.Role;
@@ -23,8 +22,6 @@ import java.util.function.Consumer;
 
 /** Makes sure that a sink which was stopped or dropped writes no more: by fencing its target, or else by asking every gateway. */
 public final class Endings {
-    /** Holders of earlier versions have no lease, and give no account. */
-    private static final int FIRST_ACCOUNTING_VERSION = 6;
 
     private static final Duration PATIENCE = Duration.ofSeconds(20);
     private static final Duration PAUSE = Duration.ofSeconds(1);
@@ -151,10 +148,7 @@ public final class Endings {
     }
 
     private void askIfQuiet(SinkDef run, TargetException failure, Consumer<Boolean> then) {
-        if (ClusterVersion.spoken() < FIRST_ACCOUNTING_VERSION) {
-            then.accept(false);
-            return;
-        }
+
         // A server that is down has no commit under way, and refuses one that comes after its grace.
         boolean hasDeadline =
                 run.destination() instanceof SinkDef.Table && failure.kind() == TargetException.Kind.UNREACHABLE;

@@ -1,8 +1,6 @@
 package io.freshet.connect.sinks;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.plan.Catalog;
-import io.freshet.plan.EndedRuns;
 import io.freshet.plan.Property.UnfinishedRun;
 import io.freshet.plan.SinkDef;
 import java.time.Duration;
@@ -45,9 +43,7 @@ final class Releases {
         }
         known = catalog;
         List<SinkDef> ended = running.stream().filter(run -> !run.isIn(catalog)).toList();
-        if (before != null && ClusterVersion.spoken() < UnfinishedRun.SINCE_VERSION) {
-            endings.unfinished().remember(new EndedRuns(before, catalog));
-        }
+
         List<SinkDef> unfinished = UnfinishedRun.allIn(catalog).toList();
         Stream.concat(ended.stream(), unfinished.stream().filter(run -> !recorded.contains(run)))
                 .distinct()

@@ -2,26 +2,20 @@ package io.freshet.connect.sinks;
 
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.plan.CatalogChange;
-import io.freshet.plan.EndedRuns;
 import io.freshet.plan.Property.UnfinishedRun;
 import io.freshet.plan.SinkDef;
 import io.freshet.runtime.Env;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** The runs of sinks that have ended, and of which a commit may yet reach the target. The catalog has them from its version 6 on. */
+/** The runs of sinks that have ended, and of which a commit may yet reach the target.  */
 public final class UnfinishedRuns {
     private record Removal(Predicate<SinkDef> which, Runnable then) {}
 
     private final Env loop;
     private final ControllerClient controller;
-
-    /** Those that ended at an earlier version. */
-    private final Set<UnfinishedRun> unrecorded = new CopyOnWriteArraySet<>();
 
     private final List<Removal> waiting = new ArrayList<>();
     private boolean isWriting;
@@ -38,17 +32,12 @@ public final class UnfinishedRuns {
 
     /** Any thread may call it. */
     public Stream<UnfinishedRun> records() {
-        return Stream.concat(controller.catalog().properties(UnfinishedRun.class), unrecorded.stream());
-    }
-
-    /** For runs whose end the catalog may not have recorded. Any thread may call it. */
-    public void remember(EndedRuns ended) {
-        unrecorded.addAll(ended.including(all()));
+        return controller.catalog().properties(UnfinishedRun.class);
     }
 
     /** It calls back even if the catalog can't be changed. What stays there only makes the next statement ask again. */
     void remove(Predicate<SinkDef> which, Runnable then) {
-        unrecorded.removeIf(each -> which.test(each.run()));
+
         waiting.add(new Removal(which, then));
         write();
     }

@@ -181,8 +181,7 @@ public final class KafkaTarget implements Target {
                     .orElseThrow(TopicWriter::moved);
             List<TopicPartition> partitions = new ArrayList<>(TopicAdmin.partitionsOf(now));
             partitions.add(admin.progress());
-            if (keys.isOutdated()
-                    || !admin.hasProgressTopic()
+            if (!admin.hasProgressTopic()
                     || !claim.writer().accountsFor(admin.ends(partitions))
                     || !new TopicProgress.Layout(admin.starts(now), keys.marksJsonNulls())
                             .equals(claim.progress().layout())

@@ -3,7 +3,6 @@ package io.freshet.sinks.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.connect.sinks.SinkColumns;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowReader;
 import io.freshet.expr.Datum;
@@ -22,8 +21,6 @@ import org.apache.kafka.common.utils.Utils;
  */
 final class RecordKeys {
     private static final String TEXTS_MEMBER = "freshet.text";
-    /** Holders of earlier versions write such a key without the member. */
-    private static final int FIRST_MARKING_VERSION = 6;
 
     private final List<ColumnDef> columns;
     private final int[] places;
@@ -31,8 +28,6 @@ final class RecordKeys {
     private final JsonRows json;
     /** Whether two keys have the same JSON exactly when they have the same encoding. */
     private final boolean isPlain;
-
-    private final boolean marksJsonNulls;
 
     RecordKeys(SinkColumns view) {
         List<ColumnDef> key = view.ofKey();
@@ -45,7 +40,6 @@ final class RecordKeys {
         this.isPlain = key.stream()
                 .map(ColumnDef::type)
                 .allMatch(type -> type.hasUniqueEncoding() && !type.isArray() && type.kind() != TypeKind.JSONB);
-        this.marksJsonNulls = ofJsonb.length > 0 && ClusterVersion.spoken() >= FIRST_MARKING_VERSION;
     }
 
     /** As Kafka's own partitioner chooses among so many. */
@@ -54,19 +48,14 @@ final class RecordKeys {
     }
 
     boolean marksJsonNulls() {
-        return marksJsonNulls;
-    }
-
-    /** Whether the cluster's version has been raised since, so that keys are now written otherwise. */
-    boolean isOutdated() {
-        return ofJsonb.length > 0 && !marksJsonNulls && ClusterVersion.spoken() >= FIRST_MARKING_VERSION;
+        return ofJsonb.length > 0;
     }
 
     byte[] of(RowReader row) {
         RowBuilder projected = row.project(places, new RowBuilder());
         RowReader key = new RowReader().wrap(projected.data(), 0, projected.length());
         StringBuilder out = json.append(key, new StringBuilder());
-        if (marksJsonNulls) {
+        if (marksJsonNulls()) {
             markJsonNulls(key, out);
         }
         return out.toString().getBytes(UTF_8);

@@ -11,7 +11,6 @@ import io.freshet.connect.sinks.Target;
 import io.freshet.connect.sinks.TargetException;
 import io.freshet.connect.sinks.ViewVersion;
 import io.freshet.core.Check;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
@@ -34,8 +33,6 @@ import org.jspecify.annotations.Nullable;
 /** One connection to a sink's table. */
 public final class PostgresTarget implements Target {
     private static final int MAX_NAME_BYTES = 63;
-    /** A load by a holder of an earlier version deletes every row that the view lacks. */
-    private static final int FIRST_SPARING_VERSION = 6;
 
     /** A table that this connection has claimed. */
     private record Claimed(TableSession session, TargetTable table, Holder holder, Permit permit) {}
@@ -60,8 +57,7 @@ public final class PostgresTarget implements Target {
 
     /** One that the last load has left. The table has no frontier until another load finds none. */
     private volatile @Nullable StrayRow stray;
-    /** Whether the progress must not show that a load is due, since a holder of 0.4.0 might come to end it. */
-    private boolean hidesLoad;
+
     /** The version that an unsettled table was last given, by this sink or an earlier one. */
     private @Nullable ViewVersion settlesAt;
 
@@ -173,9 +169,6 @@ public final class PostgresTarget implements Target {
                 settlesAt == null && found.holder() != null && holder.continues(found.holder()) ? found.staged() : null;
         Staged staged =
                 begun != null && session.patiently(() -> session.staging().holds(table, begun.rows())) ? begun : null;
-        hidesLoad = ClusterVersion.spoken() < FIRST_SPARING_VERSION
-                && survey.writtenAt() != null
-                && survey.evidence().hasSameStorage();
 
         boolean isShown = survey.shown() != null;
         session.progress()
@@ -184,7 +177,7 @@ public final class PostgresTarget implements Target {
                         table.layout(),
                         survey.isUnsettled() ? found.storage() : table.layout().storage(),
                         isShown || survey.hasRows(),
-                        isShown || (survey.isUnsettled() && survey.writtenAt() != null) || hidesLoad,
+                        isShown || (survey.isUnsettled() && survey.writtenAt() != null),
                         staged != null);
         if (staged == null) {
             session.staging().drop();
@@ -219,11 +212,7 @@ public final class PostgresTarget implements Target {
             TableSession session = claim.session();
             // A crash empties the staging table in any case.
             session.connection().execute("SET LOCAL synchronous_commit = off");
-            if (hidesLoad) {
-                session.progress().verify(claim.table().layout(), true);
-            } else {
-                session.progress().stage(progress, claim.table().layout());
-            }
+            session.progress().stage(progress, claim.table().layout());
             if (isFirst) {
                 session.staging().create(claim.table());
             }
@@ -263,7 +252,7 @@ public final class PostgresTarget implements Target {
     }
 
     private void withholdFrontierIfUnequal(TableSession session) throws SQLException, TargetException {
-        if (stray != null && !hidesLoad) {
+        if (stray != null) {
             session.progress().forgetFrontier();
         }
     }

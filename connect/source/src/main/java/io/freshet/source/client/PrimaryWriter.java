@@ -6,7 +6,6 @@ import io.freshet.consensus.client.WriteRequest;
 import io.freshet.consensus.write.Fate;
 import io.freshet.consensus.write.Stamp;
 import io.freshet.consensus.write.TransactionId;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.runtime.Env;
@@ -56,9 +55,7 @@ public final class PrimaryWriter implements SourceWriter {
 
     @Override
     public void tie(TransactionId transaction) {
-        if (ClusterVersion.spoken() >= 6) {
-            primary.tell(new WriterProtocol.Tied(transaction));
-        }
+        primary.tell(new WriterProtocol.Tied(transaction));
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.freshet.source.execute;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
@@ -185,7 +184,7 @@ public final class Statement {
         }
         TableDef table = fence.table();
         TableDef latest = inputs.work().context().definitions().apply(table.id());
-        if (fence.joint() != null && latest != null && ClusterVersion.spoken() >= 6) {
+        if (fence.joint() != null && latest != null) {
             // Its rows have been checked against whatever DDL came first. A fence that is up is its own, from an
             // earlier copy.
             table = table.atGeneration(Math.max(table.generation(), latest.generation() - (latest.isFenced() ? 1 : 0)));

@@ -1,7 +1,6 @@
 package io.freshet.source.log;
 
 import io.freshet.consensus.write.TransactionId;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.KeyEncoder;
@@ -24,7 +23,7 @@ public sealed interface LogEntry {
             int[] ends,
             byte[] changes,
             List<Receipt> receipts,
-            @Since(6) @Nullable Long completes) implements LogEntry {}
+            @Nullable Long completes) implements LogEntry {}
 
     /**
      * Part of a big transaction, which has no effect until its {@link Seal}. There is one such transaction at a time,
@@ -94,7 +93,6 @@ public sealed interface LogEntry {
 
     /** The transaction with this id can commit at no other source. */
     @Tag(31)
-    @Since(6)
     record Tie(TransactionId transaction) implements LogEntry {}
 
     /** The writer needs no receipt for a request below {@code below}, except for the {@code open} ones. */

@@ -1,7 +1,6 @@
 package io.freshet.source.log;
 
 import io.freshet.consensus.write.TransactionId;
-import io.freshet.core.codec.Since;
 import io.freshet.source.TransactionResult;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +19,7 @@ public record Receipt(
         long answeredBelow,
         @Nullable List<TransactionResult.Effect> effects,
         @Nullable TransactionId known,
-        @Since(6) @Nullable List<LastNumber> restarts) {
+        @Nullable List<LastNumber> restarts) {
     private static final int BYTES_PER_RECEIPT = 160;
     private static final int BYTES_PER_EFFECT = 32;
 

@@ -2,7 +2,6 @@ package io.freshet.source.voter;
 
 import io.freshet.consensus.client.Permit;
 import io.freshet.consensus.write.TransactionId;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -147,7 +146,7 @@ final class Committer {
         }
         List<TableDef> fences = fencesOf(job.workspace());
         fences.forEach(definitions::fence);
-        if (!fences.isEmpty() && ClusterVersion.spoken() >= 6) {
+        if (!fences.isEmpty()) {
             fenceFilledTables(
                     job.workspace(),
                     fences.stream()

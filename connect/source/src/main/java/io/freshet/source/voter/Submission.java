@@ -1,7 +1,6 @@
 package io.freshet.source.voter;
 
 import io.freshet.consensus.write.Stamp;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.source.TransactionResult;
 import io.freshet.source.execute.Job;
@@ -99,8 +98,7 @@ record Submission(WriterSession session, WriterProtocol.Run run, List<Job.Call> 
     }
 
     void answerOpen(List<TransactionResult.Effect> effects, boolean kept, long heldAt) {
-        session.send(new WriterProtocol.Done(
-                run.id(), effects, TransactionResult.NO_POSITION, kept, ClusterVersion.spoken() >= 6 ? heldAt : null));
+        session.send(new WriterProtocol.Done(run.id(), effects, TransactionResult.NO_POSITION, kept, heldAt));
     }
 
     void refuse() {

@@ -4,7 +4,7 @@ import io.freshet.consensus.Bookmark;
 import io.freshet.runtime.net.Protocol;
 import java.util.List;
 
-/** Between a gateway, which remembers how far a source's log has got, and the primary. It is spoken from version 6 on. */
+/** Between a gateway, which remembers how far a source's log has got, and the primary.  */
 public final class WitnessProtocol {
     public static final Protocol<Testimony, Accepted> PROTOCOL =
             Protocol.of("source-witness", 1, Testimony.class, Accepted.class);

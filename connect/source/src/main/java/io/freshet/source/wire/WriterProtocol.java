@@ -7,7 +7,6 @@ import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.Hashing;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.core.row.RowBatch;
 import io.freshet.plan.TableDef;
@@ -82,7 +81,6 @@ public final class WriterProtocol {
 
     /** The transaction has written here, and can commit at no other source. */
     @Tag(6)
-    @Since(6)
     public record Tied(TransactionId transaction) implements Request {}
 
     /** What becomes of the workspace after a {@link Run}'s steps. */
@@ -193,8 +191,7 @@ public final class WriterProtocol {
             List<TransactionResult.Effect> effects,
             long position,
             boolean kept,
-            @Since(6) @Nullable Long heldAt)
-            implements Reply {}
+            @Nullable Long heldAt) implements Reply {}
 
     /** The transaction has ended. The effects are those before the step that failed. */
     @Tag(3)

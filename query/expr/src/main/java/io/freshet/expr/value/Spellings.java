@@ -1,6 +1,5 @@
 package io.freshet.expr.value;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
@@ -26,12 +25,8 @@ public final class Spellings {
 
     private Spellings() {}
 
-    /** Whether texts of this type are respelled, at the cluster's version. */
+    /** Whether texts of this type are respelled. */
     public static boolean matterTo(SqlType type) {
-        return ClusterVersion.spoken() >= SINCE && hasAny(type);
-    }
-
-    private static boolean hasAny(SqlType type) {
         return switch (type.scalar().kind()) {
             case OID, FLOAT4, FLOAT8, CIDR -> true;
             default -> false;
@@ -47,7 +42,7 @@ public final class Spellings {
 
     /** A text that the type's parser reads as PostgreSQL reads this one. */
     public static String respell(String text, SqlType type) {
-        if (!hasAny(type) || isPlain(text)) {
+        if (!matterTo(type) || isPlain(text)) {
             return text;
         }
         if (type.isArray()) {
@@ -62,7 +57,7 @@ public final class Spellings {
 
     /** The same for a text that may be NULL. */
     public static Datum respell(Datum text, SqlType type) {
-        return text.isNull() || !hasAny(type) ? text : Datum.of(respell(text.text(), type));
+        return text.isNull() || !matterTo(type) ? text : Datum.of(respell(text.text(), type));
     }
 
     private static boolean isPlain(String text) {

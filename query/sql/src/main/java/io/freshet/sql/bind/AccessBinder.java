@@ -123,12 +123,11 @@ final class AccessBinder {
 
     /** An owner needs no grant, so the catalog keeps what it has lost. The first user's loss counts only for the next owner. */
     private void setOwnPrivileges(long owner, long object, List<Privilege> privileges, boolean granted) {
-        if (context.clusterVersion >= 6
-                && !staysWithTheFirstUser(catalog.object(object).orElse(CatalogObject.DATABASE))) {
+        if (!staysWithTheFirstUser(catalog.object(object).orElse(CatalogObject.DATABASE))) {
             privileges.forEach(privilege ->
                     properties.add(ObjectBinder.setOrUnset(new Property.Renounced(object, privilege), !granted)));
         } else if (!granted && !catalog.roles().isSuperuser(owner)) {
-            throw SqlException.unsupported("REVOKE from an owner, before the cluster's version is raised,");
+            throw SqlException.unsupported("REVOKE from the owner of the database, a source or a followed table");
         }
     }
 

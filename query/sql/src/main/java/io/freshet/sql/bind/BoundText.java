@@ -1,6 +1,5 @@
 package io.freshet.sql.bind;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.expr.Expr;
 import io.freshet.plan.CatalogObject;
 import io.freshet.plan.InheritedOrders;
@@ -97,7 +96,7 @@ final class BoundText {
                 List.copyOf(mentions.values()),
                 List.copyOf(inlining.editions),
                 renamesColumns,
-                (fixesTime && ClusterVersion.spoken() >= 6) ? true : null);
+                fixesTime ? true : null);
     }
 
     /** The ids of the functions that it calls itself. */

@@ -33,7 +33,7 @@ final class Comparisons {
         if (left.size() == 1) {
             Expr first = left.getFirst();
             Expr second = right.getFirst();
-            return ORDERS.contains(symbol) && context.bindsAs(6)
+            return ORDERS.contains(symbol)
                     ? resolver.operator(symbol, nameInC(first, second), nameInC(second, first))
                     : resolver.operator(symbol, first, second);
         }

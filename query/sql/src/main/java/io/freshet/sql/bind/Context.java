@@ -201,11 +201,6 @@ final class Context {
         return readTwice.size() + databases.count() == known ? bound : attempt.get();
     }
 
-    /** Whether a query means what it does at that cluster version. */
-    boolean bindsAs(int version) {
-        return clusterVersion >= version;
-    }
-
     /** Whether the text is bound only to be written out, or to be compared with one that has been. */
     boolean restates() {
         return !transcript.equals(Transcript.NONE);
@@ -228,7 +223,7 @@ final class Context {
     /** Whether what is bound in this scope may yet be grouped, or be part of an aggregate. See {@link WrittenCalls}. */
     boolean mayGroup(Scope scope) {
         Clause clause = scope.level().clause();
-        return bindsAs(6) && (clause.seesGroups() || clause == Clause.GROUP_BY);
+        return clause.seesGroups() || clause == Clause.GROUP_BY;
     }
 
     Catalog catalog() {

@@ -1,6 +1,5 @@
 package io.freshet.sql.bind;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -92,10 +91,7 @@ final class Databases {
 
     /** A statement has a database's currency if all that it reads agrees on that. */
     Conventions conventions(@Nullable String zone, Conventions.Origins origins) {
-        Collated agreed = ClusterVersion.spoken() >= 6
-                        || read.stream().map(this::collationOf).allMatch(Optional::isPresent)
-                ? defaultOf(read)
-                : null;
+        Collated agreed = defaultOf(read);
         return new Conventions(
                 zone,
                 agreed == null ? null : agreed.collation(),

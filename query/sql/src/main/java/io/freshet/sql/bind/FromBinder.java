@@ -114,7 +114,7 @@ final class FromBinder {
         Rel rel = join(join.keeps(), left.rel(), right.rel(), matching.condition);
         context.rows.noteJoin(join.keeps(), left.rel(), right.rel());
         Namespace names = new Namespace(both.ranges(), matching.fields).as(join.alias());
-        if (join.alias() != null && context.bindsAs(6)) {
+        if (join.alias() != null) {
             context.rows.noteJoinAlias(names.ranges().getFirst());
         }
         return new Input(

@@ -95,11 +95,7 @@ final class FunctionCalls {
         if (context.inlining.headerOf(function).isVolatile()) {
             scope.level().volatileCalls.or(Exprs.columns(context.subqueries.unguarded(result)));
         }
-        return asResult(result, arguments);
-    }
-
-    private Expr asResult(Expr value, List<Expr> arguments) {
-        return context.bindsAs(6) ? context.resolver.asResult(value, arguments) : value;
+        return context.resolver.asResult(result, arguments);
     }
 
     /** The rows of a call in FROM, or nothing if the function gives one value. */
@@ -127,10 +123,12 @@ final class FunctionCalls {
                         context.subqueries.filter(body.rel(), isCalled(function, arguments)),
                         Field.zip(
                                 names,
-                                Lists.map(body.values(), value -> asResult(value, isScalar ? arguments : List.of()))),
+                                Lists.map(
+                                        body.values(),
+                                        value -> context.resolver.asResult(value, isScalar ? arguments : List.of()))),
                         body.order())
                 .toInput(context, call.name().name());
-        if (isScalar && context.bindsAs(6)) {
+        if (isScalar) {
             context.rows.noteScalar(rows.names().fields().getFirst().value());
         }
         return Optional.of(rows);
@@ -167,7 +165,7 @@ final class FunctionCalls {
         ColumnDef parameter = function.parameters().get(place);
         Expression written =
                 context.inlining.headerOf(function).parameters().get(place).defaultValue();
-        if (written == null || !context.bindsAs(6)) {
+        if (written == null) {
             return parameter.defaultOrNull(context.environment.zone());
         }
         context.inlining.countUseOf(function.header());
@@ -215,7 +213,7 @@ final class FunctionCalls {
                         query,
                         function.writtenName(),
                         function.parameters(),
-                        context.bindsAs(6) ? context.resolver.asParameters(arguments) : arguments,
+                        context.resolver.asParameters(arguments),
                         function.columns()));
         // PostgreSQL parses a quoted body at each call.
         Supplier<Selection> withLiterals = () -> function.quoted()
@@ -231,7 +229,7 @@ final class FunctionCalls {
                                     stored.wording(),
                                     function.quoted() ? null : context.inlining.spansOf(stored.sql())),
                             references,
-                            function.quoted() && !context.bindsAs(6) ? binder : withLiterals));
+                            withLiterals));
         } finally {
 
             // Under whatever view it is called, it reads with the rights of the statement's own role.
@@ -261,10 +259,7 @@ final class FunctionCalls {
             Namespace names = Namespace.of(new Namespace.Range(
                     null, name, Field.zip(Lists.map(parameters, ColumnDef::name), arguments), List.of()));
             Selection rows = new QueryBinder(context)
-                    .bind(
-                            body,
-                            Scope.root(context.bindsAs(6) ? Clause.PARAMETERS : Clause.FROM)
-                                    .seeing(names));
+                    .bind(body, Scope.root(Clause.PARAMETERS).seeing(names));
             List<Expr> values = new ArrayList<>();
             for (Expr value : rows.values()) {
                 if (rows.fields().size() != results.size()

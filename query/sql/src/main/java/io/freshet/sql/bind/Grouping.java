@@ -215,7 +215,7 @@ final class Grouping {
                 && (plain instanceof Column || spellings.contains(marked) || (lenient && !readsOnlyKeys(plain)))) {
             return key;
         }
-        if (key == null && context.subqueries.occurIn(plain) && context.bindsAs(6)) {
+        if (key == null && context.subqueries.occurIn(plain)) {
             // Under CASE or the like, a key's subqueries have other guards than in the key itself.
             Expr unguarded = context.subqueries.unguarded(plain);
             for (Expr each : keys.keySet()) {
@@ -305,7 +305,7 @@ final class Grouping {
         Subquery subquery = context.subqueries.find(column);
         if (subquery == null) {
             Column alike = keys.containsKey(column) || !level.isInput(column) ? null : simplified.keyFor(column);
-            if (alike != null && isDetermined(column) && context.bindsAs(6)) {
+            if (alike != null && isDetermined(column)) {
                 // PostgreSQL groups by the column itself then, and so leaves it out of that key's subtotals.
                 return alike;
             }

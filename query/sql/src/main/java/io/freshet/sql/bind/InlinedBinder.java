@@ -266,9 +266,7 @@ final class InlinedBinder {
         if (next.with(next.name(), old).equals(present) && present.isWrittenAs(next)) {
             return following(next, catalog);
         }
-        if (context.clusterVersion >= 6) {
-            context.premises.add(Premise.HasNoOtherUsers.before(next, catalog));
-        }
+        context.premises.add(Premise.HasNoOtherUsers.before(next, catalog));
         CatalogChange change = new CatalogChange.DefineInlined(next);
         Catalog changed = catalog.apply(change);
         return Lists.concat(List.of(change), following(next, changed));

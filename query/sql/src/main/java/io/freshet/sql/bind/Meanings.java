@@ -2,13 +2,10 @@ package io.freshet.sql.bind;
 
 import io.freshet.expr.Expr;
 import io.freshet.expr.resolve.ZonePins;
-import io.freshet.plan.AggregateCall;
 import io.freshet.plan.Plan;
 import io.freshet.plan.ViewDef;
-import io.freshet.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Tells whether a view that has been planned again at a later cluster version is sure to have the same rows. */
 final class Meanings {
@@ -17,19 +14,9 @@ final class Meanings {
     static boolean areTheSame(ViewDef stored, ViewDef planned) {
         return planned.hasColumnsOf(stored)
                 && planned.plan().equals(over(planned.plan().find(Plan.TableScan.class), stored.plan()))
-                && (stored.version() >= 6 || !hasList(stored.plan()))
                 && stored.pinned().plan().equals(stored.plan())
                 && expressionsOf(stored.plan()).stream()
                         .noneMatch(expr -> ZonePins.mayMeetNewZone(expr, stored.version()));
-    }
-
-    /** Before version 6, an aggregated string or array has a lower limit. */
-    private static boolean hasList(Plan plan) {
-        Stream<AggregateCall> ofWindows = plan.find(Plan.Window.class).stream()
-                .flatMap(window -> window.calls().stream())
-                .flatMap(call -> call instanceof WindowCall.Aggregated over ? Stream.of(over.call()) : Stream.empty());
-        return Stream.concat(plan.find(Plan.Aggregate.class).stream().flatMap(each -> each.calls().stream()), ofWindows)
-                .anyMatch(call -> call.kind().isList());
     }
 
     /** A plan holds each table's whole definition, of which a new name changes no row. */

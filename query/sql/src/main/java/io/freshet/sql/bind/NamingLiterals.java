@@ -51,7 +51,7 @@ final class NamingLiterals {
     /** The literal, with the full name that its object has today. Any other value is itself. */
     Expr current(Expr value, SqlType type) {
         Spans.Span place = context.text.placeOf(value).orElse(null);
-        if (place == null || !(value instanceof Expr.Literal(Datum.Bytes text, SqlType _)) || !context.bindsAs(6)) {
+        if (place == null || !(value instanceof Expr.Literal(Datum.Bytes text, SqlType _))) {
             return value;
         }
         if (type.kind() == TypeKind.REGROLE && !text.text().matches("[0-]")) {

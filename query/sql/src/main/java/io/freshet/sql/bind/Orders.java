@@ -74,7 +74,7 @@ final class Orders {
         List<Sort> left = then(own, arrival).stream().skip(own.size()).toList();
         int needless = (int)
                 left.reversed().stream().takeWhile(context.separators::contains).count();
-        return needless > 0 && context.bindsAs(6) ? left.subList(0, left.size() - needless) : arrival;
+        return needless > 0 ? left.subList(0, left.size() - needless) : arrival;
     }
 
     static Expr sortable(Expr value) {

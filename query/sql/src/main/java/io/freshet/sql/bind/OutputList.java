@@ -128,8 +128,7 @@ final class OutputList {
     /** To PostgreSQL a subquery or a call that reads no column is a constant too, unless the function is volatile. */
     private boolean isConstant(Expr key) {
         return Simplified.isConstant(key)
-                || (context.bindsAs(6)
-                        && context.subqueries.needs(List.of(key), Rel.UNIT).isEmpty()
+                || (context.subqueries.needs(List.of(key), Rel.UNIT).isEmpty()
                         && !ColumnIds.uses(context.subqueries.unguarded(key), scope.level().volatileCalls));
     }
 

@@ -86,12 +86,10 @@ final class PlainViews {
      */
     private Input scan(InlinedDef.PlainView view, long stated) {
         Inlined alone = inlined(view, stated, List.of());
-        Inlined inlined = alone.databases.count() == 0
-                        && context.databases.count() > 0
-                        && context.bindsAs(6)
-                        && !context.databases.lendNothing()
-                ? inlined(view, stated, context.databases.sources())
-                : alone;
+        Inlined inlined =
+                alone.databases.count() == 0 && context.databases.count() > 0 && !context.databases.lendNothing()
+                        ? inlined(view, stated, context.databases.sources())
+                        : alone;
 
         List<Expr> results = new ArrayList<>();
         UnaryOperator<Expr> withResults = value ->

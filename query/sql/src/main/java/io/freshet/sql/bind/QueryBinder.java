@@ -63,7 +63,6 @@ final class QueryBinder {
         boolean isKnownAtTheStart = end instanceof Expr.Literal
                 || (!Exprs.isConstant(end)
                         && context.hasSession()
-                        && context.bindsAs(6)
                         && Exprs.columns(end).isEmpty());
         Rel rel = query.order().isEmpty() && isKnownAtTheStart
                 ? Recursion.stoppedAfter(end, body.rel(), body.order())

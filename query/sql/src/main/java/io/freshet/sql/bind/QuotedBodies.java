@@ -45,7 +45,7 @@ final class QuotedBodies {
     /** Binds a function's body with the columns that it is to see. */
     static <T> T bind(
             Context context, InlinedDef.Function function, References written, Function<References, T> binder) {
-        if (function.quoted() && context.bindsAs(6)) {
+        if (function.quoted()) {
             References present = written.withPresentColumns();
             try {
                 return binder.apply(present);

@@ -208,7 +208,7 @@ final class References {
         return new Input(
                 rows.rel(),
                 Namespace.of(new Namespace.Range(called.schema(), called.name(), known, range.keys())),
-                context.bindsAs(6) || context.restates() ? now.order() : List.of());
+                now.order());
     }
 
     /** A column that was needed may have been so only as a part of its table's whole row, which then does without it. */

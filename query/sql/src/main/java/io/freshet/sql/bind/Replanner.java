@@ -1,6 +1,5 @@
 package io.freshet.sql.bind;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.SqlType;
@@ -90,7 +89,7 @@ public final class Replanner {
                 tables,
                 replan(catalog.withTables(source.name(), tables, lost), source.name(), lost, newIds),
                 lost.stream().sorted().toList(),
-                ClusterVersion.spoken() >= 6 ? true : null);
+                true);
     }
 
     /**

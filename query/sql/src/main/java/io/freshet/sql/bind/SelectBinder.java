@@ -182,7 +182,7 @@ final class SelectBinder {
     /** A window that nothing uses is not computed, but an aggregate in it still makes the query one of groups. */
     private List<Expr> unusedWindowItems(ExpressionBinder expressions) {
         List<Expr> items = new ArrayList<>();
-        for (Expression item : context.bindsAs(6) ? level.windows.unusedItems() : List.<Expression>of()) {
+        for (Expression item : level.windows.unusedItems()) {
             try {
                 items.add(level.within(Clause.WINDOW, () -> expressions.bind(item)));
             } catch (SqlException e) {

@@ -1,6 +1,5 @@
 package io.freshet.sql.bind;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -228,9 +227,7 @@ public final class StatementBinder {
         if (tables.stream().map(TableDef::source).distinct().count() > 1) {
             throw SqlException.unsupported("a transaction that writes to more than one source");
         }
-        if (restarts && ClusterVersion.spoken() < 6 && tables.stream().anyMatch(TableDef::hasSerialKey)) {
-            throw SqlException.unsupported("RESTART IDENTITY before the cluster's version has been raised");
-        }
+
         return new Bound.Modify(
                 Lists.map(tables, table -> new Write.Truncate(table, (restarts && table.hasSerialKey()) ? true : null)),
                 List.of());

@@ -30,8 +30,10 @@ final class AgentCommand extends ClusterCommand {
     @Override
     void run() throws IOException {
         LocalCluster cluster = cluster();
-        SpokenVersion.require(cluster.config().checked().spokenVersion(), Versions.OF_THIS_BUILD);
+        int version = cluster.config().checked().spokenVersion();
         if (onlyChecks) {
+            // The nodes are running, and an older cluster is converted only from a stop.
+            SpokenVersion.require(version, Versions.OF_THIS_BUILD);
             return;
         }
         try (Agent agent = new Agent(cluster, machine, out())) {

@@ -81,7 +81,7 @@ public final class Steering implements AutoCloseable {
                     + describe(change.join().stream().map(NodeSpec::name).toList()));
         }
         commit(
-                now.layout() != null && now.spokenVersion() >= 6
+                now.layout() != null
                         ? Membership.Change.applying(layout.machines(), change.join())
                         : Membership.Change.joining(change.join()));
         List<String> joined = admin.config().nodes().stream()

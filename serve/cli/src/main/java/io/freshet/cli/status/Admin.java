@@ -5,6 +5,7 @@ import io.freshet.connect.capture.log.CaptureProtocol;
 import io.freshet.consensus.client.GoOnWithout;
 import io.freshet.consensus.client.KnownMoves;
 import io.freshet.controller.client.ControllerClient;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.Versions;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.runtime.Env;
@@ -13,6 +14,7 @@ import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.admin.AdminClient;
 import io.freshet.runtime.admin.MembershipRelay;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.CurrentConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.config.VersionException;
@@ -52,11 +54,11 @@ public final class Admin implements AutoCloseable {
 
     /** Returns once it has the latest membership, or has given up on it. */
     public Admin(ClusterConfig config) {
-        this(config, true);
+        this(atOwnVersion(config), true);
     }
 
-    private Admin(ClusterConfig config, boolean awaitsMembership) {
-        env = NettyEnv.tool(config, "command", failure -> {
+    private Admin(CurrentConfig current, boolean awaitsMembership) {
+        env = NettyEnv.tool(current, "command", failure -> {
             System.err.println("freshet: " + (failure instanceof VersionException ? failure.getMessage() : failure));
             Runtime.getRuntime().halt(1);
         });
@@ -64,7 +66,7 @@ public final class Admin implements AutoCloseable {
         roll = new RollReader(env);
         rollInTouch = new RollReader(env);
         // Even the only copy of the file is old if a change has outlived its command.
-        if (!config.nodes().isEmpty()) {
+        if (!current.get().nodes().isEmpty()) {
             env.execute(() -> MembershipRelay.ask(env, () -> askedForMembership.complete(true)));
             askedForMembership.completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
         } else {
@@ -77,7 +79,15 @@ public final class Admin implements AutoCloseable {
 
     /** For a command with a deadline, which can't wait for silent nodes twice. It asks for the membership meanwhile. */
     public static Admin inAHurry(ClusterConfig config) {
-        return new Admin(config, false);
+        return new Admin(atOwnVersion(config), false);
+    }
+
+    /** A link's first frames would raise or end the nodes of an older cluster that is still running. */
+    private static CurrentConfig atOwnVersion(ClusterConfig config) {
+        if (config.spokenVersion() < Versions.OF_THIS_BUILD.oldest()) {
+            requireOwnRelease(config);
+        }
+        return new CurrentConfig(config);
     }
 
     /** Fails if the cluster is running, but at a version that this build doesn't speak, whose nodes its requests could end or mislead. */
@@ -85,7 +95,8 @@ public final class Admin implements AutoCloseable {
         List<String> asked = Stream.of(Role.values())
                 .flatMap(role -> config.names(role).stream().limit(ASKED_OF_EACH_ROLE))
                 .toList();
-        try (Admin admin = inAHurry(config)) {
+        Versions sinceTheFirst = new Versions(Versions.FIRST, Versions.OF_THIS_BUILD.newest());
+        try (Admin admin = new Admin(new CurrentConfig(config, sinceTheFirst, ClusterVersion::raiseTo), false)) {
             CommandException.require(
                     admin.client
                             .firstFormat(asked, PATIENCE)

@@ -6,7 +6,6 @@ import io.freshet.connect.sinks.SinkAdmin;
 import io.freshet.controller.client.CatalogWriter;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.controller.protocol.Watch;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
@@ -171,7 +170,7 @@ public final class Cluster {
 
     /** Waits for what {@link #minFrontier} must know before these sources are read: whether a failover has given its positions to other commits. */
     public CompletableFuture<Done> checkHistories(Job job, Settings settings, Supplier<List<String>> read) {
-        if (settings.uncheckedSources().isEmpty() || catalog().followed().isEmpty() || ClusterVersion.spoken() < 6) {
+        if (settings.uncheckedSources().isEmpty() || catalog().followed().isEmpty()) {
             return Futures.done();
         }
         List<PostgresSourceDef> unchecked = read.get().stream()
@@ -287,12 +286,7 @@ public final class Cluster {
                         .isPresent()) {
             return unconfirmed(name.subject());
         }
-        if (name.found().filter(catalog()::isAheadOfItsUsers).isPresent()) {
-            return new SqlError(
-                    SqlState.CANNOT_CONNECT_NOW,
-                    "\"" + name.subject() + "\" has a new meaning, but a materialized view still shows the old one",
-                    "Wait for that view to switch. Raise the cluster's version, and such views are filled beforehand.");
-        }
+
         return null;
     }
 

@@ -185,9 +185,6 @@ public final class Snapshot implements AutoCloseable {
                         ? conflict(premise.subject() + " was made, renamed or replaced after this transaction's moment")
                         : Cluster.namesChanged();
             }
-            if (premise.found().filter(pinned.named::isAheadOfItsUsers).isPresent()) {
-                throw conflict(premise.subject() + " was being replaced at this transaction's moment");
-            }
         }
     }
 

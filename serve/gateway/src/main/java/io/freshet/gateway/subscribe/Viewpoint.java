@@ -32,8 +32,6 @@ public final class Viewpoint {
     /** That of a subscription which is the same for everybody. */
     static final Viewpoint NONE = new Viewpoint(Frontier.EMPTY, _ -> 0, 0);
 
-    private static final int SINCE_VERSION = 6;
-
     /** A digest is short enough for a client that reads positions as doubles. */
     private static final int UNUSED_BITS = 11;
 
@@ -149,7 +147,7 @@ public final class Viewpoint {
 
     /** The frontier as the client gets it. */
     public Frontier shown(Frontier frontier) {
-        return entry.sources().isEmpty() || !areEntriesShown() ? frontier : frontier.join(entry);
+        return entry.sources().isEmpty() ? frontier : frontier.join(entry);
     }
 
     /**
@@ -159,20 +157,14 @@ public final class Viewpoint {
      */
     @Nullable
     Frontier resumed(@Nullable Frontier after) {
-        if (after != null
-                && (areEntriesShown() || after.has(Frontier.VIEWPOINT))
-                && !after.restrict(List.of(Frontier.VIEWPOINT)).equals(entry)) {
+        if (after != null && !after.restrict(List.of(Frontier.VIEWPOINT)).equals(entry)) {
+
             throw new SqlException(
                     SqlState.SNAPSHOT_TOO_OLD,
                     "cannot resume after \"" + after
                             + "\": it is not from a subscription with the same role, settings, functions and search path");
         }
         return after == null ? null : after.without(Frontier.VIEWPOINT);
-    }
-
-    /** Gateways of the earlier release would refuse them. A subscription that runs through the raise has them from then on. */
-    private static boolean areEntriesShown() {
-        return ClusterVersion.spoken() >= SINCE_VERSION;
     }
 
     /** Fails once the subscription's filter would give other answers than it did. */

@@ -1,6 +1,5 @@
 package io.freshet.gateway.system;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -117,7 +116,7 @@ final class LockFunctions {
                         look.get().join().ifPresent(error -> {
                             throw error.toException();
                         });
-                        if (++polls[0] % POLLS_TO_A_LOOK == 0 && ClusterVersion.spoken() >= 6) {
+                        if (++polls[0] % POLLS_TO_A_LOOK == 0) {
                             look.set(Deadlocks.judge(caller.directory(), claim.pid()));
                         }
                     }

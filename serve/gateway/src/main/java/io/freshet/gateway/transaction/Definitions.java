@@ -3,7 +3,6 @@ package io.freshet.gateway.transaction;
 import io.freshet.consensus.client.LeaderWriter;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.controller.client.CatalogWriter;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -376,8 +375,7 @@ public final class Definitions {
     private Stream<Operation.Fence> fencesOfNewTables(long joint) {
         return filled.stream()
                 .flatMap(table -> visible.table(table.id()).stream())
-                .filter(table -> ClusterVersion.spoken() >= 6
-                        && visible.dependents(table.id()).isEmpty())
+                .filter(table -> visible.dependents(table.id()).isEmpty())
                 .map(table -> new Operation.Fence(table, null, joint));
     }
 

@@ -2,7 +2,6 @@ package io.freshet.gateway.transaction;
 
 import io.freshet.connect.sinks.Endings.Ending;
 import io.freshet.connect.sinks.UnfinishedRuns;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
@@ -10,7 +9,6 @@ import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
-import io.freshet.plan.EndedRuns;
 import io.freshet.plan.Property.UnfinishedRun;
 import io.freshet.plan.SinkDef;
 import java.util.List;
@@ -23,11 +21,10 @@ import java.util.stream.Collectors;
 final class EndedSinks {
     private final Cluster cluster;
     private final Consumer<SqlError> warnings;
-    private final Catalog before;
+
     private final Catalog own;
     private final List<CatalogChange> changes;
     private final DroppedNames named;
-    private final boolean isRecorded = ClusterVersion.spoken() >= UnfinishedRun.SINCE_VERSION;
 
     /**
      * Made before the commit.
@@ -37,7 +34,7 @@ final class EndedSinks {
     EndedSinks(Cluster cluster, Catalog own, Transaction committing, Consumer<SqlError> warnings) {
         this.cluster = cluster;
         this.warnings = warnings;
-        this.before = cluster.catalog();
+
         this.own = own;
         this.changes = committing.catalogChanges();
         this.named = committing.droppedNames();
@@ -54,9 +51,7 @@ final class EndedSinks {
             return Futures.done();
         }
         UnfinishedRuns unfinished = cluster.sinkAdmin().endings().unfinished();
-        if (!isRecorded) {
-            unfinished.remember(new EndedRuns(before, cluster.catalog()));
-        }
+
         return Futures.all(unfinished
                         .records()
                         .filter(each -> ended.contains(each.run().id())

@@ -1,6 +1,5 @@
 package io.freshet.gateway.transaction;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
@@ -46,7 +45,7 @@ public final class Enforcement {
         if (mayBeSecondTry(define, catalog)) {
             List<String> names = namesMissedBy(define);
             missed.addAll(names);
-            mayRepeatAny |= names.isEmpty() || ClusterVersion.spoken() < 6;
+            mayRepeatAny |= names.isEmpty();
         }
     }
 

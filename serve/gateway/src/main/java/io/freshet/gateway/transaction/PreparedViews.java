@@ -1,6 +1,5 @@
 package io.freshet.gateway.transaction;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -75,7 +74,7 @@ final class PreparedViews {
         List<CatalogChange> changes =
                 possible.stream().map(CatalogChange.ReplaceView::new).collect(Collectors.toCollection(ArrayList::new));
         changes.add(new CatalogChange.PrepareViews());
-        if (ClusterVersion.spoken() < 6 || possible.isEmpty() || !isOfUse(committed, changes, after)) {
+        if (possible.isEmpty() || !isOfUse(committed, changes, after)) {
             return Futures.done();
         }
         requests = possible;

@@ -2,6 +2,7 @@ package io.freshet.e2e.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.core.Versions;
 import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
 import io.freshet.servers.PostgresPrograms;
@@ -24,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @Timeout(300)
 @ParameterizedClass
-@ValueSource(ints = {2, 3, 4, 5})
+@ValueSource(ints = {2, 3, 4, 5, 6})
 class KeptFolderTest {
     private static final String KINDS = """
             1|é|-12.34|0.1|t|2024-02-29|2024-02-29 01:02:03.5+00|1 mon 2 days|00000000-0000-0001-0000-000000000002|\\x00ff|{"a": [1, null]}|{x,NULL}|7
@@ -58,6 +59,10 @@ class KeptFolderTest {
         Program.freshet("up", "--dir", cluster).succeeded();
         checkContents("a");
         checkContents("b");
+        // Only a cluster that could go back to its release waits for a raise.
+        Versions own = Versions.OF_THIS_BUILD;
+        assertThat(Program.freshet("versions", "--dir", cluster).succeeded())
+                .contains("at version " + (own.include(format) ? format : own.newest()));
 
         Program.freshet("restore", "--from", folder.resolve("backup"), "--dir", cluster)
                 .succeeded();

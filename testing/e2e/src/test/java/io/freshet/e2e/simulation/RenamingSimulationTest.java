@@ -2,17 +2,10 @@ package io.freshet.e2e.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.controller.client.CatalogWriter;
 import io.freshet.gateway.cluster.ViewRenewal;
 import io.freshet.gateway.statement.Statements;
-import io.freshet.plan.CatalogChange;
 import io.freshet.plan.Replacements;
-import io.freshet.runtime.Env;
 import io.freshet.sim.Simulation;
-import io.freshet.sql.Sql;
-import io.freshet.sql.bound.Bound;
-import io.freshet.sql.bound.Environment;
-import io.freshet.sql.bound.SystemObjects;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -623,37 +616,6 @@ class RenamingSimulationTest {
         assertThat(one.run(TIMES.formatted(2)).state()).isEqualTo("40003");
         assertThat(one.run("INSERT INTO a.item VALUES (times(7)) RETURNING n").state())
                 .isEqualTo("57P03");
-    }
-
-    /** The two changes leave what one replacement did before version 6. */
-    @Test
-    void aFunctionThatIsAheadOfItsViewIsNotReadBesideIt() {
-        defineViewOverFunction();
-        Bound.Define bound = (Bound.Define) Sql.bind(
-                        Sql.parse(TIMES.formatted(2)).getFirst(),
-                        new Environment(gateways.catalog(), SystemObjects.NONE, () -> Statements.newId(sim.random())),
-                        List.of())
-                .statement();
-        Env env = sim.node("gateway-1").instance(Clients.class).env;
-        env.execute(() -> {
-            var _ = new CatalogWriter(env)
-                    .commit(
-                            bound.changes().stream()
-                                    .filter(CatalogChange.DefineInlined.class::isInstance)
-                                    .toList(),
-                            null);
-        });
-        sim.runFor(Duration.ofSeconds(1));
-        sim.network().cut((from, to) -> from.startsWith("worker-") && to.startsWith("store-"));
-        List<SqlClient.Answer> replaced = new ArrayList<>();
-        one.query("CREATE OR REPLACE MATERIALIZED VIEW scaled AS SELECT times(n) FROM a.item", replaced::add);
-        sim.runFor(Duration.ofSeconds(1));
-
-        assertThat(two.run("SELECT times(1) FROM scaled").state()).isEqualTo("57P03");
-        assertThat(succeed(two, "BEGIN READ ONLY; TABLE scaled")).isEqualTo("1");
-        sim.network().heal();
-        sim.runUntil(() -> !replaced.isEmpty());
-        assertThat(two.run("SELECT times(1) FROM scaled").state()).isEqualTo("40001");
     }
 
     private void defineViewOverFunction() {

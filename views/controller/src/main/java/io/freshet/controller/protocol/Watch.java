@@ -18,10 +18,8 @@ public final class Watch {
     /** What views wait for while writes outrun them. Gateways then slow the writers of their sources down. */
     public static final String OVERRUN = "its workers, which can't keep up with the writes";
 
-    /** The same, where the stores are the limit. Gateways know it from this version on. */
+    /** The same, where the stores are the limit.  */
     public static final String STORES_OVERRUN = "the view stores, which can't keep up with the writes";
-
-    public static final int STORES_OVERRUN_VERSION = 6;
 
     /** How the reason starts while now() is not the time of the clocks. Such views keep moving, so it is shown whatever their lag. */
     public static final String CLOCKS = "the controller's clocks";

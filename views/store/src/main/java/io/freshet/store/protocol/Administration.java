@@ -1,7 +1,6 @@
 package io.freshet.store.protocol;
 
 import io.freshet.consensus.Bookmark;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.runtime.net.Protocol;
 import io.freshet.store.ViewStatus;
@@ -65,7 +64,6 @@ public final class Administration {
 
     /** The shard has applied the declaration of this version of the catalog. */
     @Tag(10)
-    @Since(6)
     public record Declared(long catalogVersion) implements Notice {}
 
     public record Describe() {}

@@ -4,7 +4,6 @@ import io.freshet.consensus.Bookmark;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.Tombstones;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.store.ViewRef;
 import java.util.Arrays;
@@ -29,8 +28,8 @@ public sealed interface Command {
             List<Long> closed,
             Moves moves,
             @Nullable List<Long> frozen,
-            @Since(6) @Nullable Long namesVersion,
-            @Since(6) @Nullable Map<String, DroppedSource> droppedSources)
+            @Nullable Long namesVersion,
+            @Nullable Map<String, DroppedSource> droppedSources)
             implements Command {
         public Declare(
                 long catalogVersion, List<ViewRef> views, List<Long> closed, Moves moves, @Nullable List<Long> frozen) {

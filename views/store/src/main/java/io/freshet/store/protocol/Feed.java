@@ -3,7 +3,6 @@ package io.freshet.store.protocol;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.Tombstones;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.core.row.RowBatch;
 import io.freshet.runtime.net.Protocol;
@@ -70,7 +69,7 @@ public final class Feed {
      * @param namesVersion as {@link Moment#namesVersion}, for the shard's catalog. A view that is behind has no moment which says so.
      */
     @Tag(3)
-    public record Confirmed(@Since(6) @Nullable Long namesVersion) implements Event {}
+    public record Confirmed(@Nullable Long namesVersion) implements Event {}
 
     @Tag(4)
     public record Bulk(List<Item> items) implements Event {}
@@ -116,7 +115,7 @@ public final class Feed {
     public record Live(
             int handle,
             @Nullable FencingToken token,
-            @Since(6) @Nullable Frontier refilled) implements Item {}
+            @Nullable Frontier refilled) implements Item {}
 
     @Tag(5)
     public record Dropped(int handle) implements Item {}

@@ -1,7 +1,6 @@
 package io.freshet.store.serve;
 
 import io.freshet.consensus.Bookmark;
-import io.freshet.core.ClusterVersion;
 import io.freshet.runtime.net.Link;
 import io.freshet.store.protocol.Administration;
 import io.freshet.store.protocol.Command;
@@ -63,7 +62,7 @@ final class ControlSession implements Link.Listener<Administration.Order> {
             if (command instanceof Command.Inherit inherit && result instanceof Result.Applied) {
                 link.send(new Administration.Inherited(inherit.mapVersion()));
             }
-            if (command instanceof Command.Declare && ClusterVersion.spoken() >= 6) {
+            if (command instanceof Command.Declare) {
                 link.send(new Administration.Declared(
                         leadership.shard().directory().catalogVersion()));
             }

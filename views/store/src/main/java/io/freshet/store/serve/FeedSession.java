@@ -1,6 +1,5 @@
 package io.freshet.store.serve;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.row.RowBatch;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.net.Link;
@@ -289,9 +288,7 @@ final class FeedSession implements Link.Listener<Feed.Request> {
         FencingToken token = lease != null && view.isRiding() ? lease.token() : null;
         live.add(follower, token);
         return new Feed.Live(
-                follower.handle(),
-                token,
-                ClusterVersion.spoken() >= 6 ? leadership.shard().directory().reachedElsewhere(view) : null);
+                follower.handle(), token, leadership.shard().directory().reachedElsewhere(view));
     }
 
     private void forget(@Nullable Follower follower) {

@@ -3,7 +3,6 @@ package io.freshet.store.shard;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.Tombstones;
-import io.freshet.core.codec.Since;
 import io.freshet.store.ViewRef;
 import io.freshet.store.protocol.Command;
 import io.freshet.store.protocol.ShardHandover;
@@ -55,7 +54,7 @@ public final class ViewDirectory {
             long[] closed,
             SortedMap<String, Tombstones> deferred,
             @Nullable List<Long> frozen,
-            @Since(6) @Nullable Long namesVersion) {
+            @Nullable Long namesVersion) {
         static final Saved NONE = new Saved(
                 -1,
                 new long[0],

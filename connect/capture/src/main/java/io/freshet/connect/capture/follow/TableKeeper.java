@@ -10,7 +10,6 @@ import io.freshet.connect.capture.log.Command;
 import io.freshet.connect.capture.log.PartCopy;
 import io.freshet.connect.capture.log.Revision;
 import io.freshet.core.Check;
-import io.freshet.core.ClusterVersion;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
 import java.time.Duration;
@@ -179,7 +178,7 @@ final class TableKeeper {
                 ? !whole.isEmpty()
                 : whole.containsAll(leavesTheRest ? unsettled : copier.tableIds())) {
             new Merging(whole, whole.stream().filter(unsettled::contains).toList(), next).run();
-        } else if (leavesTheRest && !ready.containsAll(unsettled) && ClusterVersion.spoken() >= 6) {
+        } else if (leavesTheRest && !ready.containsAll(unsettled)) {
             unsettled.removeAll(ready);
             giveUpOn(unsettled, next);
         } else if (isOverdue(0)) {

@@ -5,7 +5,6 @@ import io.freshet.connect.api.SourceStatus;
 import io.freshet.connect.api.Timeline;
 import io.freshet.connect.api.Visibility;
 import io.freshet.consensus.client.LeaderLink;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.runtime.Env;
@@ -60,7 +59,6 @@ public final class CaptureProtocol {
 
     /** Asks which positions have been given up, by what the servers say after this was sent. It may go unanswered. */
     @Tag(3)
-    @Since(6)
     record CheckHistory(long id) implements Request {}
 
     public sealed interface Reply {}
@@ -76,6 +74,5 @@ public final class CaptureProtocol {
     record Reported(SourceStatus status) implements Reply {}
 
     @Tag(4)
-    @Since(6)
     record HistoryChecked(long id, @Nullable ReusedPositions reused) implements Reply {}
 }

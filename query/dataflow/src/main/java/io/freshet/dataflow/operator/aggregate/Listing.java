@@ -1,6 +1,5 @@
 package io.freshet.dataflow.operator.aggregate;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBuilder;
@@ -22,8 +21,6 @@ import java.util.List;
 
 /** {@code string_agg} and {@code array_agg}. Each group's items are kept in order, and a changed group is written anew. */
 final class Listing implements Accumulator {
-    /** The raise to version 6 replaces every view that has a list. */
-    private final int maxBytes = ClusterVersion.spoken() >= 6 ? Errors.MAX_VALUE_BYTES : 16 << 20;
 
     private final KeyedTable table;
     private final int[] sortedBy;
@@ -73,20 +70,22 @@ final class Listing implements Accumulator {
         previous.clear();
         int id = table.id(group);
         boolean more = TreeKeys.seekFirst(cursor, id, key);
-        for (; more && items < most && list.length() <= maxBytes; more = cursor.next() && cursor.prefix() == id) {
+        for (;
+                more && items < most && list.length() <= Errors.MAX_VALUE_BYTES;
+                more = cursor.next() && cursor.prefix() == id) {
             cursor.copyKey(key);
             item.wrap(key.elements(), TreeKeys.rowOffset(key), TreeKeys.rowLength(key));
-            long copies = !fold.distinct() ? Math.min(cursor.count(), maxBytes + 1L) : isRepeat() ? 0 : 1;
-            for (long copy = 0; copy < copies && items < most && list.length() <= maxBytes; copy++) {
+            long copies = !fold.distinct() ? Math.min(cursor.count(), Errors.MAX_VALUE_BYTES + 1L) : isRepeat() ? 0 : 1;
+            for (long copy = 0; copy < copies && items < most && list.length() <= Errors.MAX_VALUE_BYTES; copy++) {
                 appendItem(fold, items++ == 0, list);
             }
         }
         if (items == 0) {
             out.addNull();
-        } else if (list.length() > maxBytes) {
+        } else if (list.length() > Errors.MAX_VALUE_BYTES) {
             out.addError(new SqlError(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "an aggregated string or array is over " + (maxBytes >> 20) + " MB"));
+                    "an aggregated string or array is over " + (Errors.MAX_VALUE_BYTES >> 20) + " MB"));
         } else {
             out.addBytes(list.data(), 0, list.length());
         }
