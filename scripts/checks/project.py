@@ -30,6 +30,10 @@ class TestClass:
         return self.full_name.rpartition(".")[2]
 
     @property
+    def source(self) -> Path:
+        return self.module / "src/test/java" / f"{self.full_name.replace('.', '/')}.java"
+
+    @property
     def only_by_name(self) -> bool:
         return self.name.endswith(("Suite", "Benchmark", "Study"))
 
@@ -41,6 +45,23 @@ def modules(parent: Path = ROOT) -> Iterator[Path]:
 
 
 TESTKIT = next(module for module in modules() if module.name == "testkit")
+
+
+def dependents(some: set[Path]) -> set[Path]:
+    """These modules, and those whose product or tests depend on one of them, however indirectly."""
+    poms = {module: ElementTree.parse(module / "pom.xml") for module in modules()}
+    names = {poms[module].findtext("{*}artifactId") for module in some}
+    direct = {
+        module
+        for module, pom in poms.items()
+        if any(each.text in names for each in pom.iterfind("{*}dependencies/{*}dependency/{*}artifactId"))
+    }
+    return some if direct <= some else dependents(some | direct)
+
+
+def only(some: set[Path]) -> list[str]:
+    """Maven's options for these modules and what they need."""
+    return ["--projects", ",".join(sorted(str(module.relative_to(ROOT)) for module in some)), "--also-make"]
 
 
 def test_classes() -> list[TestClass]:
@@ -80,11 +101,10 @@ def merged(classes: list[TestClass]) -> list[TestClass]:
     return [replace(each, methods="+".join(some) if all(some) else "") for each, some in methods.items()]
 
 
-def compile_tests(classes: list[TestClass], options: list[str]) -> None:
+def compile_tests(some: set[Path], options: list[str]) -> None:
     """Also writes each module's class path into its `target`."""
-    projects = ",".join(str(module.relative_to(ROOT)) for module in {TESTKIT, *(each.module for each in classes)})
     goals = ["test-compile", "dependency:build-classpath", "-Dmdep.outputFile=target/classpath"]
-    subprocess.run([*MAVEN, "--threads", "0.5C", "--projects", projects, "--also-make", *goals, *options], check=True)
+    subprocess.run([*MAVEN, "--threads", "0.5C", *only({TESTKIT, *some}), *goals, *options], check=True)
 
 
 def java_options(module: Path) -> list[str]:

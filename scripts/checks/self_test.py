@@ -10,8 +10,10 @@ import unittest
 from dataclasses import replace
 from pathlib import Path
 
+import changes
 import jobs
 import project
+from changes import Change, Nearness
 from kinds import Kind, Pool
 from project import TESTKIT, TestClass
 from report import Report
@@ -57,6 +59,42 @@ class OwnTimeTest(unittest.TestCase):
         self.await_a_second(spinning[0], lambda seconds: 0 < seconds < 0.5)
 
 
+class ChangesTest(unittest.TestCase):
+    def affected(self, *paths: str, companions: tuple[str, ...] = ()) -> dict[str, Nearness | None]:
+        change = Change(frozenset(paths), frozenset(companions))
+        return {each.name: change.nearness(each) for each in project.test_classes()}
+
+    def test_a_change_reaches_the_modules_that_depend_on_it_and_no_others(self):
+        found = self.affected("views/store/src/main/java/Gone.java")
+        self.assertEqual(found["store.shard.ShardTest"], Nearness.SAME_PART)
+        self.assertEqual(found["e2e.simulation.ClusterSimulationTest"], Nearness.SAME_PART)
+        self.assertEqual(found["e2e.client.HttpTest"], Nearness.DOWNSTREAM)
+        self.assertIsNone(found["core.FrontierTest"])
+
+    def test_a_change_of_a_test_stays_in_its_module(self):
+        found = self.affected("base/core/src/test/java/io/freshet/core/FrontierTest.java")
+        self.assertEqual(found["core.FrontierTest"], Nearness.CHANGED)
+        self.assertIsNone(found["store.shard.ShardTest"])
+
+    def test_names_and_history_bring_a_class_nearer(self):
+        with_it = "testing/e2e/src/test/java/io/freshet/e2e/client/TlsTest.java"
+        found = self.affected("base/core/src/main/java/io/freshet/core/Frontier.java", companions=(with_it,))
+        self.assertEqual(found["core.FrontierTest"], Nearness.NAMES_A_CHANGED_FILE)
+        self.assertEqual(found["e2e.client.TlsTest"], Nearness.CHANGED_WITH_IT_BEFORE)
+
+    def test_the_root_pom_affects_everything_and_an_unread_page_nothing(self):
+        self.assertNotIn(None, self.affected("pom.xml").values())
+        self.assertEqual({None}, set(self.affected("journal/unread.md", "check").values()))
+
+    def test_the_nearest_fill_the_time_and_a_changed_class_always_runs(self):
+        changed, near, far = (TestClass(TESTKIT, name) for name in "abc")
+        self.assertEqual(changes.fitting({changed: Nearness.CHANGED}, lambda _: 100, 1), [changed])
+        many = {TestClass(TESTKIT, str(n)): Nearness.DOWNSTREAM for n in range(1000)}
+        chosen = changes.fitting(many | {far: Nearness.DOWNSTREAM, near: Nearness.SAME_PART}, lambda _: 10, 10)
+        self.assertIn(near, chosen)
+        self.assertNotIn(far, chosen)
+
+
 class RunnerTest(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
@@ -69,11 +107,11 @@ class RunnerTest(unittest.TestCase):
         cls.class_path = ["-cp", f"{project.class_path(TESTKIT)}:{scratch.name}"]
         subprocess.run([f"{os.environ['JAVA_HOME']}/bin/javac", *cls.class_path, source], check=True)
 
-    def judge(self, *names: str, methods: str = "", **changes) -> Report:
+    def judge(self, *names: str, methods: str = "", **fields) -> Report:
         job = jobs.test_jvm([TestClass(TESTKIT, name, methods) for name in names], 1, self.class_path)
         report = Report()
         with contextlib.redirect_stdout(io.StringIO()) as printed:
-            for ended in jobs.run([replace(job, **changes)]):
+            for ended in jobs.run([replace(job, **fields)]):
                 report.add(*ended)
             self.assertEqual(report.conclude(), not report.failures)
         self.printed = printed.getvalue()

@@ -169,14 +169,19 @@ def check() -> bool:
     for outcome in failed:
         print(f"\nThe output of {name(outcome.script)}:\n{outcome.output}")
     announce("FAILED:", [outcome.script for outcome in failed])
-    print(f"{len(held) - len(failed)} of {len(held)} are ok. testing/bugs/run --open runs the {len(still_open)} open bugs.")
+    print(
+        f"{len(held) - len(failed)} of {len(held)} are ok. testing/bugs/run --open runs the {len(still_open)} open bugs."
+    )
     return not failed
 
 
 def show_open_bugs() -> bool:
     still_open = open_bugs()
     timed = list(filter(is_timed, still_open))
-    announce("LEFT OUT, since each needs 32 cores that run nothing else. testing/bugs/run testing/bugs/timed/* runs them:", timed)
+    announce(
+        "LEFT OUT, since each needs 32 cores that run nothing else. testing/bugs/run testing/bugs/timed/* runs them:",
+        timed,
+    )
     lanes = Lanes(lanes_that_fit())
     shown = lanes.run(runnable([script for script in still_open if script not in timed]))
     announce(
