@@ -133,6 +133,8 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 
 - [Changing a cluster while it serves](membership-and-moves.md)
 - [Upgrading without a stop](rolling-upgrade.md)
+- [Dropping cluster version 5](dropping-version-5.md)
+- [Telling a restart from a copy that was put back](whole-restarts.md)
 - [Restarts and catching up](restarts.md)
 - [Where the time goes after `kill-all`](kill-all.md)
 - [Restarts, failures and a big COPY at full load](worst-moments.md)

@@ -1,5 +1,6 @@
 package io.freshet.plan;
 
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.access.RoleDef;
 
@@ -75,6 +76,9 @@ public sealed interface CatalogEntry
         FORMER_SOURCE,
         @Tag(32)
         RENOUNCED,
+        @Tag(70)
+        @Since(7)
+        ERAS,
         @Tag(33)
         CONTESTED,
         @Tag(40)

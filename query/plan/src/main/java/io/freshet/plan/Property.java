@@ -1,9 +1,11 @@
 package io.freshet.plan;
 
 import io.freshet.core.Frontier;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.access.Privilege;
 import io.freshet.plan.access.RoleChange;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -208,6 +210,58 @@ public sealed interface Property extends CatalogEntry {
         @Override
         public Key key() {
             return new Key(Kind.FORMER_SOURCE, 0, name);
+        }
+    }
+
+    /**
+     * The stretches of time between whole restarts, each with a random id. Clients' frontiers name the one that they are from.
+     *
+     * @param ended the oldest first
+     */
+    @Tag(140)
+    @Since(7)
+    record Eras(List<Era> ended, long current) implements Property {
+        private static final Eras FIRST = new Eras(List.of(), 0);
+        private static final int KEPT = 32;
+
+        /** One that has ended, with the furthest position of each source. */
+        public record Era(long id, Frontier reached) {}
+
+        public static Eras of(Catalog catalog) {
+            return catalog.property(Kind.ERAS, 0, "") instanceof Eras known ? known : FIRST;
+        }
+
+        /** The era in which the sources came to this frontier, or the oldest that is kept. */
+        public long idAt(Frontier frontier) {
+            if (ended.isEmpty()) {
+                return current;
+            }
+            Frontier positions = frontier.withoutTime();
+            for (Era era : ended) {
+                if (era.reached.hasAll(positions.sources()) && era.reached.covers(positions)) {
+                    return era.id;
+                }
+            }
+            return current;
+        }
+
+        /** An era without a commit is not kept, so restarts in a row push out no other. */
+        public Eras endedAt(Frontier reached, long step) {
+            List<Era> all = new ArrayList<>(ended);
+            if (all.isEmpty() || !all.getLast().reached.equals(reached)) {
+                all.add(new Era(current, reached));
+            }
+            return new Eras(List.copyOf(all.subList(Math.max(0, all.size() - KEPT), all.size())), current + step);
+        }
+
+        @Override
+        public long object() {
+            return CatalogObject.DATABASE.id();
+        }
+
+        @Override
+        public Key key() {
+            return new Key(Kind.ERAS, 0);
         }
     }
 

@@ -134,6 +134,7 @@ final class Leadership {
         sizes = new TableSizes(env, probes);
         watchers = new Watchers(env, group, state, finder, clock);
         desk = new CatalogDesk(state, CatalogBudget.USUAL_LIMIT_BYTES, this::propose);
+        Restarts.note(group.memory(), state, desk, env.random());
         droppedTables = new DroppedTables(env, state, probes, desk, command -> propose(command, _ -> {}));
         planner = new Planner(state.moments(), 1 + standbys, env.random());
         dispatcher = new Dispatcher(workers, succession, planner.saved(), env::config);

@@ -13,10 +13,12 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import java.util.regex.Pattern;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -58,6 +60,8 @@ public final class RootCommand {
             BackupCommand.class,
             RestoreCommand.class);
 
+    private static final Pattern URL = Pattern.compile("\\p{Alpha}[\\p{Alnum}+.:-]*:/");
+
     private RootCommand() {}
 
     public static CommandLine commandLine() {
@@ -79,6 +83,7 @@ public final class RootCommand {
         commands.forEach(root::addSubcommand);
         return root.setExpandAtFiles(false)
                 .registerConverter(Scenario.class, RootCommand::scenario)
+                .registerConverter(Path.class, RootCommand::localPath)
                 .setParameterExceptionHandler((e, _) -> {
                     String command = e.getCommandLine().getCommandSpec().qualifiedName();
                     complain(e.getCommandLine(), e.getMessage() + " (see " + command + " --help)");
@@ -94,6 +99,14 @@ public final class RootCommand {
                     complain(command, describe(e));
                     return ExitCode.SOFTWARE;
                 });
+    }
+
+    /** A URL would pass for a relative path, and a backup would be "saved" in a folder named {@code s3:}. */
+    private static Path localPath(String text) {
+        if (URL.matcher(text).lookingAt()) {
+            throw new TypeConversionException("it takes a local path, and no URL");
+        }
+        return Path.of(text);
     }
 
     private static Scenario scenario(String name) {

@@ -39,6 +39,8 @@ class MistakesTest {
             status                    | there is no cluster in
             down                      | there is no cluster in
             start                     | Missing required parameter
+            backup --to s3://bucket/b | a local path, and no URL
+            restore --from gs://b     | a local path, and no URL
             bench --scale 0           | --scale must be above 0
             bench --scale NaN         | --scale must be above 0
             bench --seconds 0         | --seconds must be at least 1

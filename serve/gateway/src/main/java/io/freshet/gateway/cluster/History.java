@@ -4,28 +4,35 @@ import io.freshet.controller.client.ControllerClient;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.plan.Property.Eras;
 import io.freshet.plan.Property.FormerSource;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a cluster that was restored as a new history from its original, in the frontiers that clients see. A built-in source's
  * positions do that by starting in a fresh range. A frontier with no such source gets an entry that names the history.
  *
- * <p>So does one at a position that an earlier source of the same name may have had.
+ * <p>So does one at a position that an earlier source of the same name may have had, and one that was reached after a whole restart.
  *
  * @param base where the built-in sources' positions start, or 0 if the cluster was never restored
  */
-public record History(long base, List<String> builtInSources, Function<String, Optional<FormerSource>> formerSources) {
+public record History(
+        long base,
+        List<String> builtInSources,
+        Function<String, Optional<FormerSource>> formerSources,
+        Supplier<Eras> eras) {
     public static History of(ClusterConfig config, ControllerClient controller) {
         return new History(
                 config.get(ClusterSetting.HISTORY_BASE),
                 config.sources(),
-                name -> FormerSource.named(name, controller.catalog()));
+                name -> FormerSource.named(name, controller.catalog()),
+                () -> Eras.of(controller.catalog()));
     }
 
     /** The frontier as clients get it. */
@@ -37,9 +44,10 @@ public record History(long base, List<String> builtInSources, Function<String, O
                 droppedIn = Math.max(droppedIn, former.droppedIn());
             }
         }
-        return droppedIn == 0 && (base == 0 || builtInSources.stream().anyMatch(frontier::has))
+        long distinction = droppedIn + eras.get().idAt(frontier);
+        return distinction == 0 && (base == 0 || builtInSources.stream().anyMatch(frontier::has))
                 ? frontier
-                : frontier.join(Frontier.of(Frontier.HISTORY, base + droppedIn));
+                : frontier.join(Frontier.of(Frontier.HISTORY, base + distinction));
     }
 
     /**
@@ -56,7 +64,7 @@ public record History(long base, List<String> builtInSources, Function<String, O
             throw new SqlException(
                     SqlState.SNAPSHOT_TOO_OLD,
                     "cannot resume after \"" + after
-                            + "\": it is from before the cluster was restored or a source was made again, or from another copy of the cluster");
+                            + "\": it is from before the cluster was restored or put back, or a source was made again, or from another copy of the cluster");
         }
         return positions;
     }

@@ -127,8 +127,8 @@ final class ViewRoutes {
                                     cluster.atLeast(
                                             request.terms().premises(), cluster.minFrontier(request.settings())),
                                     request.settings().progressInterval());
-                            CompletableFuture<Feed> opened =
-                                    feeds.open(job, user, login, subscription, request.terms(), lag -> {
+                            CompletableFuture<Feed> opened = feeds.open(
+                                    job, user, login, subscription, request.terms(), request.after(), lag -> {
                                         if (exchange.hasBegun()) {
                                             exchange.body().write(Events.lag(lag));
                                             exchange.body().flush();

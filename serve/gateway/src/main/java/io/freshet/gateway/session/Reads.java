@@ -48,7 +48,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -270,6 +269,8 @@ final class Reads {
         return session.cluster.failingRows().name(job, session.caller.user(), views, read);
     }
 
+    private record Opening(Terms terms, @Nullable Frontier after, SubscriptionRequest request) {}
+
     private CompletableFuture<Feed> subscribe(Job job, Planned planned, Bound.Subscribe statement, Bindings bindings) {
         if (!session.transactions.current().isStored(statement.view())) {
             throw new SqlException(
@@ -285,16 +286,18 @@ final class Reads {
         List<String> path = user.searchPath(planned.catalog(), session.settings);
         return job.evaluate(() -> {
                     Terms terms = Terms.of(planned, statement, bindings, role, path);
-                    return Map.entry(
+                    Frontier after = after(statement.after(), bindings);
+                    return new Opening(
                             terms,
+                            after,
                             new SubscriptionRequest(
                                     statement.view(),
                                     Constants.fixViewFilter(statement.filter(), bindings),
-                                    terms.resumed(after(statement.after(), bindings), session.cluster),
+                                    terms.resumed(after, session.cluster),
                                     atLeast,
                                     progress));
                 })
-                .thenCompose(request -> namingRows(
+                .thenCompose(opening -> namingRows(
                         job,
                         List.of(statement.view()),
                         session.server
@@ -303,8 +306,9 @@ final class Reads {
                                         job,
                                         session.caller.user(),
                                         _ -> {},
-                                        request.getValue(),
-                                        request.getKey(),
+                                        opening.request,
+                                        opening.terms,
+                                        opening.after,
                                         lag -> {
                                             session.notice(lag.message());
                                             session.output.flush();

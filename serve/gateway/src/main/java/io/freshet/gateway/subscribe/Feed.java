@@ -63,7 +63,9 @@ public final class Feed implements AutoCloseable {
 
     private final long openedAt;
     private final boolean speaksEachSecond;
-    private final boolean resumes;
+    /** The frontier that the client resumes from, as it was shown. */
+    private final @Nullable Frontier after;
+
     private long noticedAt;
     private long spokeAt;
     private boolean owesSilence;
@@ -106,6 +108,7 @@ public final class Feed implements AutoCloseable {
             Consumer<Catalog> permission,
             Terms terms,
             SubscriptionRequest request,
+            @Nullable Frontier after,
             Consumer<Lag> onLag,
             Consumer<Feed> onReady,
             Consumer<Feed> onClose) {
@@ -118,7 +121,7 @@ public final class Feed implements AutoCloseable {
                 terms.outputs() == null ? null : new Projection(view.columns().size(), terms.outputs());
         this.terms = terms;
         this.undated = request.after();
-        this.resumes = request.after() != null;
+        this.after = after;
         this.onLag = onLag;
         this.onReady = onReady;
         this.onClose = onClose;
@@ -275,7 +278,7 @@ public final class Feed implements AutoCloseable {
             if (stored == null) {
                 return null;
             }
-            projected = projection.of(stored, delivered == null && !resumes, cluster.env());
+            projected = projection.of(stored, delivered == null && after == null, cluster.env());
             if (!projected.isDone()) {
                 Futures.onDone(projected, () -> onReady.accept(this));
             }
@@ -318,6 +321,10 @@ public final class Feed implements AutoCloseable {
         if (catalog.version() != allowedAtVersion || ClusterVersion.spoken() != spoken) {
             spoken = ClusterVersion.spoken();
             permission.accept(catalog);
+            if (after != null && delivered == null) {
+                // The catalog that let it resume may have been from before a restart.
+                var _ = cluster.history().resumed(after.without(Frontier.VIEWPOINT));
+            }
             allowedAtVersion = catalog.version();
         }
     }

@@ -1,5 +1,6 @@
 package io.freshet.gateway.subscribe;
 
+import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The subscriptions of one loop. One timer watches the lag and the privileges of them all. */
 public final class Feeds {
@@ -51,6 +53,7 @@ public final class Feeds {
     /**
      * Subscribes. A view that is gone, or a frontier that can't be resumed, nearly always fails the future, which lets
      * the caller refresh a stale catalog or choose an HTTP status. Otherwise the feed itself reports it.
+     * @param after the client's frontier, as it was shown
      * @param login throws if the catalog no longer lets the client in
      * @param onLag told once a second while the view is stalled and the client is waiting for it
      */
@@ -60,12 +63,13 @@ public final class Feeds {
             Consumer<Catalog> login,
             SubscriptionRequest request,
             Terms terms,
+            @Nullable Frontier after,
             Consumer<Lag> onLag) {
         Consumer<Catalog> permission = catalog -> {
             terms.check(catalog, user);
             login.accept(catalog);
         };
-        Feed feed = new Feed(cluster, user, permission, terms, request, onLag, this::wake, this::forget);
+        Feed feed = new Feed(cluster, user, permission, terms, request, after, onLag, this::wake, this::forget);
         open.add(feed);
         cluster.meters().subscriptions().incrementAndGet();
         CompletableFuture<Feed> opened = Futures.attempt(() -> feed.awaitFirst(job, FIRST_UPDATE_GRACE))

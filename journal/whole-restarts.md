@@ -1,0 +1,31 @@
+# Telling a restart from a copy that was put back
+
+**Problem.** A snapshot of a whole cluster is put back, and the cluster gives the erased positions to other commits. A subscriber that resumed after `a:2` ended with rows 1, 2, 4
+for a view of 1, 3, 4. A sink did the same to its table, and stayed current: its digest matched, since the table was just as the sink had left it. That was not in the report, and
+showed when we asked who else resumes from a frontier.
+
+No node can tell. Every folder is consistent with every other, and the only witnesses of the erased history are the clients.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Refuse every `AFTER` once the cluster has restarted | It can't work. A minute later the erased `a:2` and the new one are the same text. |
+| Skip a random number of positions at each restart | Frontiers keep their form. But positions are promised to have no gaps (P5), and a PostgreSQL on the same snapshot would still repeat its own. Not built. |
+| Label every frontier with the id of the run that showed it | It also catches DDL without a commit. But an idle view's frontier then changes at each restart (P127), two gateways can name one frontier differently, and each sink writes its progress again. Not built. |
+| **Label a frontier with the run in which its positions were reached** | Chosen. The label is a function of the frontier and the catalog, so resuming stays one comparison, `shown(positions) == after`, which restores and dropped sources already use. |
+
+## The design
+
+A controller's leader whose voters have mostly restarted logs the end of an *era* as its first command: the sources' heads, and a new id. A frontier's label is the id of the first era whose heads
+cover it. The first era is 0 and has no label, so a cluster that never restarted whole shows the frontiers that it always did.
+
+- **Ids rise by a random step** below 2^26. A plain random id could fall, and clients compare frontiers entry by entry. Wall-clock microseconds would cost 16 digits on every line, in place of 8.
+- **A gateway's saved catalog may lack the era.** The change also raises the names' version, which every later moment carries, so no gateway shows one before it has the era. A subscription checks its
+  frontier again whenever the catalog changes before its first line.
+- **The last 32 eras with a commit are kept.** An older frontier is refused once.
+
+`PutBackSimulationTest` restarts, copies and puts back at random, and resumes from every frontier that was ever shown: each must give the view's rows, and only an erased one may be refused.
+
+**Not caught:** a view that was defined anew in the erased history, when none of its sources had a commit there. Its frontier is then one that both histories have. `freshet.min_frontier` takes no label,
+since `freshet.last_commit` has none.
