@@ -18,3 +18,15 @@
 | A drill left a replica 30 s behind, or was green with negative counts | One try to undo the lag; counters summed over nodes that came and went | It tries until the node answers; each counter counts by itself, and doubt is red |
 
 **Tests:** `ConsolePausesTest`, `DrillsTest`, `ConsoleTruthTest` and `ExamplesTest`, in a browser. The dead worker has `WorkerNamesSimulationTest`, seen failing with its fix undone.
+
+## A second round
+
+| False sign | Cause | Fix |
+| --- | --- | --- |
+| Green while a sink had failed for minutes | The verdict looked only at views and nodes | It counts running sinks that wait |
+| A stopped PostgreSQL was behind by its whole log | With no server to decode, "replayed" is 0 | The figure is unknown unless both servers are heard |
+| The chart was green up to "now" on a cut-off gateway | Its right edge was the last second that had a lag | The edge is the sample's time |
+| A stale order under the sort arrow | After a click the pointer rests on the heading, which froze the list like a row | Only rows freeze it, and the arrow goes while the order is stale |
+| An idle view had the most CPU: 2.7%, beside 0.2% for each of twelve others | A run with no rows shared its overhead equally, and that view was alone in its run | No rows, no share |
+| "Its next step to reach this gateway" while replicas lagged by 4 s | A run asks for nothing beyond what replicas have replayed, so about half the time no read was late | The replay horizon names the source |
+| Names and reasons cut off at 1,280 pixels | Two cards side by side, with fixed columns | One card, columns that fit their text, and reasons on two lines. Fitting alone made a reason of 100 characters scroll |

@@ -30,7 +30,7 @@ public final class Profiler {
 
     /**
      * Each view's part of a range's state and work, in the order of the views. An operator counts equally toward all the
-     * views that it works for, and its work is the rows that it takes and gives.
+     * views that it works for, and its work is the rows that it takes and gives. While none does any, no view has a part.
      */
     public record Shares(double[] state, double[] work) {}
 
@@ -133,8 +133,6 @@ public final class Profiler {
             sharers.stream().forEach(view -> parts[view] += each);
         });
         double total = Arrays.stream(parts).sum();
-        return Arrays.stream(parts)
-                .map(part -> total == 0 ? 1.0 / parts.length : part / total)
-                .toArray();
+        return Arrays.stream(parts).map(part -> total == 0 ? 0 : part / total).toArray();
     }
 }

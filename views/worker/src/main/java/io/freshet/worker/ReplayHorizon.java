@@ -6,6 +6,7 @@ import io.freshet.source.SourceChanges;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ final class ReplayHorizon {
     /** Replicas that have gained so much on the schedule, within the next, are on their way to its end. */
     private static final long CATCHING_UP_MICROS = 2_000_000;
 
+    private static final long LAGGING_MICROS = 1_000_000;
     private static final long GAIN_WINDOW_NANOS = 1_000_000_000;
 
     /** They are trusted to gain so many times that again. If they stop short, views stand still until the rest is replayed. */
@@ -58,14 +60,7 @@ final class ReplayHorizon {
     long tickMicros(long nowNanos) {
         long horizon = Long.MAX_VALUE;
         for (Map.Entry<String, Deque<Need>> source : needs.entrySet()) {
-            SourceChanges.Replayed heard = replicas.apply(source.getKey());
-            Deque<Need> unreplayed = source.getValue();
-            while (heard != null && !unreplayed.isEmpty() && unreplayed.getFirst().position <= heard.position()) {
-                unreplayed.removeFirst();
-            }
-            if (heard != null && !unreplayed.isEmpty()) {
-                horizon = Math.min(horizon, unreplayed.getFirst().tickMicros + (nowNanos - heard.heardNanos()) / 1000);
-            }
+            horizon = Math.min(horizon, tickMicros(source, nowNanos));
         }
         if (horizon < Long.MAX_VALUE) {
             note(new Lag(nowNanos / 1000 - horizon, nowNanos));
@@ -73,7 +68,29 @@ final class ReplayHorizon {
         return horizon;
     }
 
-    /** The same, or further while replicas are catching up, since a step reads its input as they replay it. */
+    /** A source whose replicas hold the run back from a moment of this tick. No read is late then, since none is asked beyond the horizon. */
+    Optional<String> laggingSource(long scheduledMicros, long nowNanos) {
+        return needs.entrySet().stream()
+                .filter(source -> tickMicros(source, nowNanos) < scheduledMicros - LAGGING_MICROS)
+                .map(Map.Entry::getKey)
+                .findFirst();
+    }
+
+    private long tickMicros(Map.Entry<String, Deque<Need>> source, long nowNanos) {
+        SourceChanges.Replayed heard = replicas.apply(source.getKey());
+        if (heard == null) {
+            return Long.MAX_VALUE;
+        }
+        Deque<Need> unreplayed = source.getValue();
+        while (!unreplayed.isEmpty() && unreplayed.getFirst().position <= heard.position()) {
+            unreplayed.removeFirst();
+        }
+        return unreplayed.isEmpty()
+                ? Long.MAX_VALUE
+                : unreplayed.getFirst().tickMicros + (nowNanos - heard.heardNanos()) / 1000;
+    }
+
+    /** The tick of {@link #tickMicros(long)}, or further while replicas are catching up, since a step reads its input as they replay it. */
     long reachMicros(long nowNanos) {
         long horizon = tickMicros(nowNanos);
         long gain = horizon == Long.MAX_VALUE ? 0 : lags.getFirst().micros - lags.getLast().micros;

@@ -40,7 +40,11 @@ class ReplayHorizonTest {
         assertThat(horizon.tickMicros(0)).isEqualTo(250_000);
         assertThat(horizon.tickMicros(30_000_000)).isEqualTo(280_000);
 
+        assertThat(horizon.laggingSource(2_500_000, 0)).hasValue("a");
+        assertThat(horizon.laggingSource(1_200_000, 0)).isEmpty();
+
         heard.put("a", new SourceChanges.Replayed(100, 0));
+        assertThat(horizon.laggingSource(2_500_000, 0)).hasValue("b");
         assertThat(horizon.tickMicros(0)).isEqualTo(1_250_000);
         heard.put("b", new SourceChanges.Replayed(2, 0));
         assertThat(horizon.tickMicros(0)).isEqualTo(Long.MAX_VALUE);

@@ -471,7 +471,7 @@ public final class Cluster {
         }
         long lag = controller.lagMillis(published);
         if (lag > STALLED_MILLIS) {
-            return known != null ? known : "its next step to reach this gateway";
+            return known != null ? known : "its next step";
         }
         return lag > FRESH_MILLIS ? known : null;
     }

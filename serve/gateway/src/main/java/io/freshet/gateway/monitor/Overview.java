@@ -14,10 +14,12 @@ import java.util.Map;
  * hot keys.
  *
  * @param catalog the one whose grants were applied
+ * @param atMillis when it was sampled, on the clock of its history
  */
 public record Overview(
         Catalog catalog,
         User user,
+        long atMillis,
         boolean controllerReachable,
         List<ViewState> views,
         List<SourceState> sources,
@@ -44,6 +46,7 @@ public record Overview(
         return new Overview(
                 catalog,
                 user,
+                sample.history().getLast().atMillis(),
                 sample.controllerReachable(),
                 views,
                 sample.sources().stream()

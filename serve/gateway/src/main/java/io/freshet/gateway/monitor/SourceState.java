@@ -33,7 +33,7 @@ public record SourceState(
      * How a PostgreSQL source is being followed.
      *
      * @param server the one that is decoded
-     * @param behindBytes how much of the primary's log that server has yet to replay
+     * @param behindBytes how much of the primary's log that server has yet to replay; null unless both are heard
      */
     public record Capture(
             String state,
@@ -69,7 +69,9 @@ public record SourceState(
                                 : status.state().label(),
                         status.trouble(),
                         status.decoding(),
-                        primary == null ? null : Long.valueOf(Math.max(primary.position() - status.replayed(), 0)),
+                        primary == null || !primary.answers() || status.replayed() == 0
+                                ? null
+                                : Long.valueOf(Math.max(primary.position() - status.replayed(), 0)),
                         status.slotBytes());
         return new SourceState(
                 name, heads.head(name), heads.rate(name), primary != null && primary.answers(), List.of(), capture);

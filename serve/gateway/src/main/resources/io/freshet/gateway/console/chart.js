@@ -17,6 +17,7 @@ const GAP_MS = 3000;
 const chart = byId("chart");
 let history = [];
 let latest;
+let now = 0;
 let pointerX;
 
 chart.addEventListener("pointermove", (event) => point(event.clientX - chart.getBoundingClientRect().left));
@@ -24,10 +25,12 @@ chart.addEventListener("pointerleave", () => point(undefined));
 
 function point(x) {
   pointerX = x;
-  showFreshness(history, latest);
+  showFreshness(history, latest, now);
 }
 
-export function showFreshness(seconds, present) {
+/** The last of the `seconds` may be long before `atMs`, if no view has had a lag since. */
+export function showFreshness(seconds, present, atMs) {
+  now = atMs;
   history = seconds;
   latest = present;
   const scale = scales();
@@ -47,7 +50,7 @@ export function showFreshness(seconds, present) {
   const read = pointed ?? latest;
   show(
     byId("legend"),
-    el("span", { class: "present" }, pointed ? `${Math.round((scale.now - pointed.at_ms) / 1000)} s ago` : "now"),
+    el("span", { class: "present" }, pointed ? `${Math.round((now - pointed.at_ms) / 1000)} s ago` : "now"),
     el("span", { class: "dot accent" }, `median ${duration(read?.median_ms)}`),
     el("span", { class: "dot late" }, `worst ${duration(read?.worst_ms)}`),
   );
@@ -55,11 +58,10 @@ export function showFreshness(seconds, present) {
 
 function scales() {
   const right = chart.clientWidth;
-  const now = history.at(-1)?.at_ms ?? 0;
-  const span = Math.max(now - (history[0]?.at_ms ?? 0), SHORTEST_SPAN_MS);
+
+  const span = Math.max(now - (history[0]?.at_ms ?? now), SHORTEST_SPAN_MS);
   const most = 1.5 * Math.max(PROMISED_MS, ...history.map((second) => second.worst_ms));
   return {
-    now,
     span,
     most,
     right,
@@ -82,7 +84,7 @@ function lagAxis({ y, most, right }) {
   ];
 }
 
-function timeAxis({ x, now, span, right }, y) {
+function timeAxis({ x, span, right }, y) {
   const step = span > 2 * SHORTEST_SPAN_MS ? 60_000 : 20_000;
   const marks = Array.from({ length: Math.floor(span / step) }, (_, i) => (i + 1) * step);
   const present = label(right, y, "now");

@@ -45,13 +45,13 @@ poll(1000, async () => {
   if (gateway !== undefined && gateway !== state.gateway && history.length > 0) history = [];
   else history = [...history, ...state.history];
   gateway = state.gateway;
-  history = history.filter((second) => second.at_ms > history.at(-1).at_ms - HISTORY_MS);
+  history = history.filter((second) => second.at_ms > state.at_ms - HISTORY_MS);
 
   // A second in which no view had a lag is not in the history.
   const present = state.views.some((view) => view.lag_ms !== undefined) ? history.at(-1) : undefined;
   showSummary(state, present);
   showExhibit(state);
-  showFreshness(history, present);
+  showFreshness(history, present, state.at_ms);
   showSources(state);
   showViews(state);
   showDetail(state);

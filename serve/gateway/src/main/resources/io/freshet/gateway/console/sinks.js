@@ -17,7 +17,7 @@ const table = new Table(
       cell: (sink) => (sink.lag_ms === undefined ? "" : lagPill(sink.lag_ms)),
     },
     { title: "Held by", width: 110, value: (sink) => sink.gateway ?? "nobody" },
-    { title: "Target, or its wait", value: (sink) => sink.waiting_for ?? sink.target, cell: standing },
+    { title: "Target, or its wait", value: (sink) => sink.waiting_for ?? sink.target, cell: standing, wraps: true },
   ],
   { empty: "No sinks.", nameOf: (sink) => sink.name },
 );

@@ -13,7 +13,7 @@ const source = ({ name, head, rate, reachable, replicas, capture }) =>
   el(
     "div",
     { class: "source" },
-    el("strong", { class: `dot clipped ${reachable ? "good" : "bad"}` }, name),
+    el("strong", { class: `dot ${reachable ? "good" : "bad"}` }, name),
     el("strong", { title: "Its head" }, count(head)),
     el(
       "span",
@@ -21,7 +21,7 @@ const source = ({ name, head, rate, reachable, replicas, capture }) =>
       reachable ? `+${capture ? bytes(rate) : count(rate)}/s` : silent(),
     ),
     replicas.map(({ node, replayed, lag_ms }) => [
-      el("span", { class: "replica quiet clipped" }, node),
+      el("span", { class: "replica quiet" }, node),
       el("span", { class: "quiet", title: "Replayed, when it last reported" }, count(replayed)),
       el("span", {}, lag_ms === undefined ? silent() : lagPill(lag_ms)),
     ]),
@@ -29,10 +29,10 @@ const source = ({ name, head, rate, reachable, replicas, capture }) =>
   );
 
 const captureLines = ({ state, trouble, server, behind_bytes, slot_bytes }) => [
-  el("span", { class: "replica quiet clipped" }, server ?? "PostgreSQL"),
-  el("span", { class: "quiet" }, `${bytes(behind_bytes)} behind`),
+  el("span", { class: "replica quiet" }, server ?? "PostgreSQL"),
+  el("span", { class: "quiet" }, behind_bytes === undefined ? "–" : `${bytes(behind_bytes)} behind`),
   el("span", {}, el("span", { class: `pill ${state === "streaming" ? "good" : "late"}` }, state)),
-  el("span", { class: "replica quiet clipped" }, "Log that its slot holds back"),
+  el("span", { class: "replica quiet" }, "Log that its slot holds back"),
   el("span", { class: "quiet" }, bytes(slot_bytes)),
   el("span", {}),
   trouble && el("p", { class: "notice late" }, trouble),

@@ -8,10 +8,12 @@ const MAX_REASONS = 4;
 
 export function showSummary(state, lags) {
   const waiting = state.views.filter((view) => view.waiting_for);
+  const running = state.sinks.filter((sink) => !sink.stopped);
+  const lateSinks = running.filter((sink) => sink.waiting_for);
   const up = state.nodes.filter((node) => node.usage);
   const cores = up.reduce((sum, node) => sum + node.usage.cores, 0);
   document.body.classList.remove("out-of-date");
-  showVerdict(...verdict(state, waiting, state.nodes.length - up.length));
+  showVerdict(...verdict(state, waiting, lateSinks, state.nodes.length - up.length));
   show(byId("session"), `${state.user} on ${state.gateway}`);
   show(
     byId("summary"),
@@ -19,6 +21,7 @@ export function showSummary(state, lags) {
     lagTile("Worst lag", lags?.worst_ms),
     shareTile("Views keeping up", state.views.length - waiting.length, state.views.length),
     shareTile("Sources heard", state.sources.filter((source) => source.reachable).length, state.sources.length),
+    running.length > 0 && shareTile("Sinks keeping up", running.length - lateSinks.length, running.length),
     state.administrator && shareTile("Nodes heard", up.length, state.nodes.length),
     state.administrator && tile("Cores in use", false, cores.toFixed(1)),
   );
@@ -33,7 +36,7 @@ export function showLostContact(failure, ageMs) {
   show(byId("summary"), lagTile("Median lag"), lagTile("Worst lag"));
 }
 
-function verdict(state, waiting, silent) {
+function verdict(state, waiting, lateSinks, silent) {
   if (!state.controller_reachable) return ["bad", "This gateway can't reach the controller"];
   const unheard = waiting.filter((view) => view.silent_store).length;
   if (unheard > 0) return ["bad", `The stores of ${counted(unheard, "view")} don't answer`];
@@ -45,6 +48,7 @@ function verdict(state, waiting, silent) {
     const stalled = waiting.some((view) => view.lag_ms !== undefined);
     return [stalled ? "bad" : "late", `${counted(waiting.length, "view")} waiting`];
   }
+  if (lateSinks.length > 0) return ["bad", `${counted(lateSinks.length, "sink")} waiting`];
   const views = state.views.length > 0 ? "All views are fresh" : "No views yet";
   return silent > 0 ? ["late", `${views}, with ${counted(silent, "node")} silent`] : ["good", views];
 }

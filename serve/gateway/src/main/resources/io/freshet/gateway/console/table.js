@@ -4,13 +4,22 @@ const ROW_HEIGHT = 30;
 const SPARE_ROWS = 8;
 const USUAL_WIDTH = 110;
 const CELL_PADDING = 16;
+/** Beside the widest padding, it has room for a dot. */
+const TEXT_PADDING = 44;
+const WIDEST_TEXT = 1200;
+/** The part of its width that a text needs on two lines, which break between words. */
+const WRAPPED = 0.6;
+const POINTED_AT = ":has(tbody :hover, tbody :focus)";
+
+const ruler = document.createElement("canvas").getContext("2d");
 
 /**
  * A sortable table that draws only the rows in sight, so that its size costs little.
  *
  * A column has a `title`, a `value` to sort by and optionally a `cell` to show, a `width` in pixels, and `number` if it
  * is aligned right and sorted from the biggest. Unknown values come last. It may have its own way to `compare` values,
- * and tell the `widthOf` a row's cell, which is then never cut short.
+ * and tell the `widthOf` a row's cell, which is then never cut short. Any other column of text is widened to fit the rows in sight,
+ * on two lines if it `wraps`.
  */
 export class Table {
   #scroller;
@@ -18,10 +27,12 @@ export class Table {
   #options;
   #rows = [];
   #sort;
+  #isSorted = true;
 
   /**
    * The options are `empty` (the text for no rows, or what gives it), `sortBy` (a column's place), `rowClass` and
    * `nameOf`. Rows that have names keep their places under the pointer or the focus, so that a click or Enter opens the one that was meant.
+   * While that is not their order, no heading has an arrow.
    */
   constructor(scroller, columns, options) {
     this.#scroller = scroller;
@@ -43,20 +54,22 @@ export class Table {
 
   setRows(rows) {
     const { nameOf } = this.#options;
-    if (nameOf && this.#rows.length > 0 && this.#scroller.matches(":hover, :has(tbody :focus)")) {
+    const sorted = this.#sorted(rows);
+    if (nameOf && this.#rows.length > 0 && this.#scroller.matches(POINTED_AT)) {
       const places = new Map(this.#rows.map((row, place) => [nameOf(row), place]));
       const placeOf = (row) => places.get(nameOf(row)) ?? places.size;
-      this.#rows = rows.toSorted((a, b) => placeOf(a) - placeOf(b));
-      this.draw();
+      this.#rows = sorted.toSorted((a, b) => placeOf(a) - placeOf(b));
     } else {
-      this.#sortRows(rows);
+      this.#rows = sorted;
     }
+    this.#isSorted = this.#rows.every((row, place) => row === sorted[place]);
+    this.draw();
   }
 
-  #sortRows(rows) {
+  #sorted(rows) {
     const { value, compare = comparePlainly } = this.#columns[this.#sort.place] ?? { value: () => 0 };
     const sign = this.#sort.descending ? -1 : 1;
-    this.#rows = rows
+    return rows
       .map((row) => ({ row, key: value(row) }))
       .sort((a, b) =>
         a.key === undefined || b.key === undefined
@@ -64,7 +77,6 @@ export class Table {
           : sign * compare(a.key, b.key),
       )
       .map(({ row }) => row);
-    this.draw();
   }
 
   draw() {
@@ -72,9 +84,14 @@ export class Table {
     const size = Math.ceil(clientHeight / ROW_HEIGHT) + 2 * SPARE_ROWS;
     const first = Math.max(Math.min(Math.floor(scrollTop / ROW_HEIGHT) - SPARE_ROWS, this.#rows.length - size), 0);
     const inSight = this.#rows.slice(first, first + size);
-    const widths = this.#columns.map(({ width, widthOf }) => {
-      const needed = widthOf ? Math.max(0, ...inSight.map(widthOf)) + CELL_PADDING : 0;
-      return needed > USUAL_WIDTH ? needed : width;
+    const lines = inSight.map((row) => this.#line(row));
+    ruler.font = `${getComputedStyle(this.#scroller).fontSize} ${getComputedStyle(this.#scroller).fontFamily}`;
+    const widths = this.#columns.map(({ width, widthOf, number, wraps }, place) => {
+      let needed = 0;
+      if (widthOf) needed = Math.max(0, ...inSight.map(widthOf)) + CELL_PADDING;
+      else if (!number)
+        needed = Math.max(0, ...lines.map((line) => textWidth(line.children[place]) * (wraps ? WRAPPED : 1)));
+      return needed > (width ?? USUAL_WIDTH) ? needed : width;
     });
     const width = widths.reduce((sum, each) => sum + (each ?? USUAL_WIDTH), 0);
     const { empty } = this.#options;
@@ -94,13 +111,7 @@ export class Table {
             this.#columns.map((column, place) => this.#heading(column, widths[place], place)),
           ),
         ),
-        el(
-          "tbody",
-          {},
-          spacer(first),
-          inSight.map((row) => this.#line(row)),
-          spacer(this.#rows.length - first - inSight.length),
-        ),
+        el("tbody", {}, spacer(first), lines, spacer(this.#rows.length - first - inSight.length)),
       ),
       this.#rows.length === 0 && el("p", { class: "empty" }, typeof empty === "function" ? empty() : empty),
     );
@@ -115,11 +126,13 @@ export class Table {
     const descending = place === this.#sort.place ? !this.#sort.descending : this.#columns[place].number;
     this.#sort = { place, descending };
     this.#scroller.scrollTop = 0;
-    this.#sortRows(this.#rows);
+    this.#rows = this.#sorted(this.#rows);
+    this.#isSorted = true;
+    this.draw();
   }
 
   #heading({ title, number }, width, place) {
-    const order = place === this.#sort.place && (this.#sort.descending ? "descending" : "ascending");
+    const order = this.#isSorted && place === this.#sort.place && (this.#sort.descending ? "descending" : "ascending");
     return el(
       "th",
       { class: number && "number", style: width && `width: ${width}px`, "aria-sort": order },
@@ -128,8 +141,8 @@ export class Table {
   }
 
   #line(row) {
-    const cells = this.#columns.map(({ value, cell = value, number }) => {
-      const made = el("td", { class: number && "number" }, cell(row));
+    const cells = this.#columns.map(({ value, cell = value, number, wraps }) => {
+      const made = el("td", { class: number ? "number" : wraps && "wraps" }, cell(row));
       if (!number) made.title = made.textContent;
       return made;
     });
@@ -138,6 +151,9 @@ export class Table {
 }
 
 const spacer = (rows) => el("tr", { class: "spacer", style: `height: ${rows * ROW_HEIGHT}px` }, el("td", {}));
+
+const textWidth = ({ textContent }) =>
+  Math.min(Math.ceil(ruler.measureText(textContent.slice(0, WIDEST_TEXT)).width) + TEXT_PADDING, WIDEST_TEXT);
 
 function comparePlainly(a, b) {
   if (a < b) return -1;

@@ -19,7 +19,12 @@ const table = new Table(
       cell: (view) => count(view.stored_rows),
     },
     { title: "Size", width: 76, number: true, value: size, cell: (view) => bytes(size(view)) },
-    { title: "Sources, or its wait", value: (view) => view.waiting_for ?? view.sources.join(), cell: standing },
+    {
+      title: "Sources, or its wait",
+      value: (view) => view.waiting_for ?? view.sources.join(),
+      cell: standing,
+      wraps: true,
+    },
   ],
   { empty: "No views match.", nameOf: (view) => view.name, rowClass: (view) => view.name === pickedView() && "picked" },
 );

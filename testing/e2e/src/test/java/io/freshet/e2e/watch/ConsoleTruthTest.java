@@ -3,13 +3,13 @@ package io.freshet.e2e.watch;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Route;
 import io.freshet.e2e.TestCluster;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -121,15 +121,11 @@ class ConsoleTruthTest {
         try (Page page = browser.open(site.consoleUrl())) {
             // Each answer has the views' lags in the opposite order to the last.
             int[] answers = {0};
-            page.route(Pattern.compile("/console/state"), route -> {
-                JsonNode state = site.state();
+            alter(page, state -> {
                 int sign = ++answers[0] % 2 == 0 ? 1 : -1;
                 state.get("views")
                         .forEach(view -> ((ObjectNode) view)
                                 .put("lag_ms", 500 + (view.get("name").asText().equals("truth_many") ? sign : 0)));
-                route.fulfill(new Route.FulfillOptions()
-                        .setContentType("application/json")
-                        .setBody(state.toString()));
             });
             page.fill("#view-search", "truth_");
             assertThat(page.locator("#views a")).hasCount(2);
@@ -144,7 +140,89 @@ class ConsoleTruthTest {
             for (int until = answers[0] + 3; answers[0] < until; page.waitForTimeout(200)) {
                 assertThat(page.locator("#views a").allTextContents()).isEqualTo(order);
             }
+            assertThat(page.locator("#views th[aria-sort]")).hasCount(0);
         }
+    }
+
+    @Test
+    void aListStaysInOrderWhileThePointerRestsOnItsHeading() {
+        try (Page page = browser.open(site.consoleUrl())) {
+            String[] furthestBehind = {"truth_many"};
+            alter(
+                    page,
+                    state -> state.get("views")
+                            .forEach(view -> ((ObjectNode) view)
+                                    .put("lag_ms", view.get("name").asText().equals(furthestBehind[0]) ? 900 : 1)));
+            page.click("#views th:has-text('Lag') button");
+            assertThat(page.locator("#views a").first()).hasText("truth_many");
+            furthestBehind[0] = "truth_huge";
+            assertThat(page.locator("#views a").first()).hasText("truth_huge");
+        }
+    }
+
+    @Test
+    void aSinkThatFailsIsInTheVerdictAndNoNameOrReasonIsCutOff() {
+        String name = "late_shipments_by_carrier_and_region_today";
+        String reason =
+                "a replica of shipments to replay position 123456: shipments-r1 is at 1, shipments-r2 does not answer";
+        try (Page page = browser.open(site.consoleUrl())) {
+            page.setViewportSize(1280, 800);
+            alter(
+                    page,
+                    state -> state.withArray("sinks")
+                            .addObject()
+                            .put("name", name)
+                            .put("view", name)
+                            .put("waiting_for", reason));
+            assertThat(page.locator("#verdict.bad")).hasText("1 sink waiting");
+
+            alter(
+                    page,
+                    state -> state.get("views")
+                            .forEach(view ->
+                                    ((ObjectNode) view).put("name", name).put("waiting_for", reason)));
+            assertThat(page.locator("#views .line").first()).containsText(reason);
+            assertThat(
+                            page.locator("#views")
+                                    .evaluate(
+                                            "list => [list, ...list.querySelectorAll('td, .wraps > span')].every(part => part.scrollWidth <= part.clientWidth && (part === list || part.scrollHeight <= part.clientHeight + 1))"))
+                    .isEqualTo(true);
+        }
+    }
+
+    @Test
+    void theChartEndsWhereItsLagsDo() {
+        try (Page page = browser.open(site.consoleUrl())) {
+            assertThat(page.locator("#chart .curve.accent")).hasAttribute("d", Pattern.compile("L"));
+            alter(
+                    page,
+                    state -> state.put("at_ms", state.get("at_ms").asLong() + 30_000)
+                            .putArray("history"));
+            page.waitForFunction("""
+                    () => {
+                      const curve = document.querySelector('#chart .curve.accent').getBBox();
+                      return curve.x + curve.width < 0.8 * document.querySelector('#chart').clientWidth;
+                    }""");
+        }
+    }
+
+    @Test
+    void aViewThatGetsNoRowsTakesNoCpu() {
+        String cpu = "SELECT cpu_cores FROM freshet.views WHERE name = 'truth_huge'";
+        TestCluster.await(
+                "its fill is past",
+                () -> TestCluster.shared().psql(cpu).succeeded().equals("0"));
+    }
+
+    /** From now on the page gets the gateway's state with these changes. */
+    private static void alter(Page page, Consumer<ObjectNode> change) {
+        page.route(Pattern.compile("/console/state"), route -> {
+            ObjectNode state = (ObjectNode) site.state();
+            change.accept(state);
+            route.fulfill(new Route.FulfillOptions()
+                    .setContentType("application/json")
+                    .setBody(state.toString()));
+        });
     }
 
     private static void run(String... commands) {
