@@ -29,3 +29,5 @@ cover it. The first era is 0 and has no label, so a cluster that never restarted
 
 **Not caught:** a view that was defined anew in the erased history, when none of its sources had a commit there. Its frontier is then one that both histories have. `freshet.min_frontier` takes no label,
 since `freshet.last_commit` has none.
+
+**What it broke.** Both of our own clients took every entry for a source. The benchmark's `kill-all` never saw its subscribers resume, though the tests of restarts all passed. So the changelog has a step for such programs.

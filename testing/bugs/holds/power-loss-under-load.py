@@ -59,7 +59,10 @@ def connect(**more):
 
 
 def positions(frontier):
-    return {name: int(at) for name, at in (entry.split(":") for entry in frontier.split(",") if entry)}
+    return {
+        name: int(at)
+        for name, at in (entry.split(":") for entry in frontier.split(",") if entry and not entry.startswith("freshet"))
+    }
 
 
 class Writer:

@@ -86,7 +86,7 @@ final class Audience {
     /** The subscribers get the same frontier one after another, so it is parsed once. */
     Frontier parseFrontier(String text) {
         if (!text.equals(lastText)) {
-            lastFrontier = Frontier.parse(text);
+            lastFrontier = Frontier.parse(text).withoutLabels();
             lastText = text;
         }
         return lastFrontier;

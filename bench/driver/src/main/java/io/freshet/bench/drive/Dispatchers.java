@@ -119,7 +119,8 @@ public final class Dispatchers implements AutoCloseable {
                         PGConnection postgres = connection.unwrap(PGConnection.class);
                         long rows = postgres.getCopyAPI().copyOut("COPY (SELECT * FROM " + view + ") TO STDOUT", lines);
                         Frontier frontier = Frontier.parse(
-                                Objects.requireNonNullElse(postgres.getParameterStatus("freshet.frontier"), ""));
+                                        Objects.requireNonNullElse(postgres.getParameterStatus("freshet.frontier"), ""))
+                                .withoutLabels();
                         if (Workload.isAlwaysEmpty(view) && rows > 0) {
                             run.findings().phantom(view, "at " + frontier);
                         }

@@ -104,7 +104,8 @@ final class Readers implements Pacer.Load {
             if (error == null) {
                 run.meters().reads().finished(due, Clock.now());
                 if (rows != null) {
-                    Frontier frontier = Frontier.parse(connection.parameter("freshet.frontier"));
+                    Frontier frontier = Frontier.parse(connection.parameter("freshet.frontier"))
+                            .withoutLabels();
                     run.findings().sample(new Sample(Sample.Origin.READ, desk.view(), desk.filter(), frontier, rows));
                 }
             } else if (error.isTransient()) {

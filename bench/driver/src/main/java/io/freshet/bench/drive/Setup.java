@@ -119,7 +119,8 @@ public final class Setup {
 
     static Frontier lastCommit(Connection connection) throws SQLException {
         return Frontier.parse(Objects.requireNonNullElse(
-                connection.unwrap(PGConnection.class).getParameterStatus("freshet.last_commit"), ""));
+                        connection.unwrap(PGConnection.class).getParameterStatus("freshet.last_commit"), ""))
+                .withoutLabels();
     }
 
     /** Those of these views that are still being built, each with what it waits for. */
@@ -127,7 +128,8 @@ public final class Setup {
         List<String> waiting = new ArrayList<>();
         try (ResultSet view = sql.executeQuery("SELECT name, frontier, settled, waiting_for FROM freshet.views")) {
             while (view.next()) {
-                Frontier frontier = Frontier.parse(Objects.requireNonNullElse(view.getString(2), ""));
+                Frontier frontier = Frontier.parse(Objects.requireNonNullElse(view.getString(2), ""))
+                        .withoutLabels();
                 boolean isFilled = !frontier.sources().isEmpty() && frontier.covers(loaded) && view.getBoolean(3);
                 if (!isFilled && names.contains(view.getString(1))) {
                     waiting.add(view.getString(1) + " (" + view.getString(4) + ")");

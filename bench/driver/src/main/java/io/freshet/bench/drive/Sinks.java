@@ -117,7 +117,7 @@ public final class Sinks implements AutoCloseable {
                 ResultSet progress =
                         sql.executeQuery("SELECT frontier FROM freshet_progress WHERE table_name = " + literal(table));
                 progress.next();
-                Frontier frontier = Frontier.parse(progress.getString(1));
+                Frontier frontier = Frontier.parse(progress.getString(1)).withoutLabels();
                 run.findings()
                         .sample(new Sample(
                                 Sample.Origin.SINK, table, null, frontier, Bag.of(sql.executeQuery("TABLE " + table))));
@@ -143,7 +143,7 @@ public final class Sinks implements AutoCloseable {
                 String[] fields = new String(Check.notNull(lines.readFromCopy(), "a line"), UTF_8).split("\t", 3);
                 boolean closes = fields[1].equals("0");
                 if (closes) {
-                    Frontier frontier = Frontier.parse(fields[0]);
+                    Frontier frontier = Frontier.parse(fields[0]).withoutLabels();
                     if (hasRows && last != null) {
                         run.meters().sinks().changed(view, last, frontier);
                     }
@@ -204,7 +204,7 @@ public final class Sinks implements AutoCloseable {
 
     private void saw(String view, @Nullable String text) {
         if (text != null) {
-            Frontier frontier = Frontier.parse(text);
+            Frontier frontier = Frontier.parse(text).withoutLabels();
             Frontier before = reached.put(view, frontier);
             if (before != null && !frontier.covers(before)) {
                 run.findings().wrong("the sink of " + view + " went from " + before + " to " + frontier);

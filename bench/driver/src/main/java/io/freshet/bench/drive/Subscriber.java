@@ -37,6 +37,9 @@ final class Subscriber implements PgConnection.Listener {
     private @Nullable PgConnection connection;
     private Stage stage = Stage.LOGGING_IN;
     private @Nullable Frontier frontier;
+    /** The same as it was sent, with any entries that are no sources. */
+    private String shown = "";
+
     private boolean canResume;
     private boolean hasRows;
     private boolean leftFailedGateway;
@@ -113,7 +116,7 @@ final class Subscriber implements PgConnection.Listener {
             connection.query("SET freshet.progress_interval = 0");
         } else {
             stage = Stage.SUBSCRIBED;
-            String after = canResume ? " AFTER '" + frontier + "'" : "";
+            String after = canResume ? " AFTER '" + shown + "'" : "";
             connection.query("COPY (SUBSCRIBE " + desk.view() + Filter.where(desk.filter()) + after + ") TO STDOUT");
         }
     }
@@ -123,7 +126,8 @@ final class Subscriber implements PgConnection.Listener {
         int start = line.readerIndex();
         int diffAt = line.indexOf(start, line.writerIndex(), TAB) + 1;
         if (line.getByte(diffAt) == '0') {
-            reached(audience.parseFrontier(line.toString(start, diffAt - 1 - start, UTF_8)));
+            shown = line.toString(start, diffAt - 1 - start, UTF_8);
+            reached(audience.parseFrontier(shown));
             return;
         }
         hasRows = true;

@@ -7,9 +7,19 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** A position for each of some sources. The checker has its own, so that it shares no mistake with the engine's. */
-public record Frontier(SortedMap<String, Long> positions) {
+/**
+ * A position for each of some sources. The checker has its own, so that it shares no mistake with the engine's.
+ *
+ * @param history the entry that it has after a whole restart, or 0. It is only ever passed back, and takes no part in any comparison.
+ */
+public record Frontier(SortedMap<String, Long> positions, long history) {
     public static final Frontier EMPTY = new Frontier(Collections.emptySortedMap());
+
+    private static final String HISTORY = "freshet";
+
+    public Frontier(SortedMap<String, Long> positions) {
+        this(positions, 0);
+    }
 
     /** Takes only the documented form, with the names in alphabetical order. */
     public static Frontier parse(String text) {
@@ -22,7 +32,8 @@ public record Frontier(SortedMap<String, Long> positions) {
             }
             positions.put(source, Long.parseLong(entry.substring(colon + 1)));
         }
-        return new Frontier(positions);
+        Long history = positions.remove(HISTORY);
+        return new Frontier(positions, history == null ? 0 : history);
     }
 
     public static Frontier of(String source, long position) {
@@ -52,8 +63,22 @@ public record Frontier(SortedMap<String, Long> positions) {
     }
 
     @Override
+    public boolean equals(Object other) {
+        return other instanceof Frontier that && positions.equals(that.positions);
+    }
+
+    @Override
+    public int hashCode() {
+        return positions.hashCode();
+    }
+
+    @Override
     public String toString() {
-        return positions.entrySet().stream()
+        SortedMap<String, Long> entries = new TreeMap<>(positions);
+        if (history != 0) {
+            entries.put(HISTORY, history);
+        }
+        return entries.entrySet().stream()
                 .map(entry -> entry.getKey() + ":" + entry.getValue())
                 .collect(Collectors.joining(","));
     }
