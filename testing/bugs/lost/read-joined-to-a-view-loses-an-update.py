@@ -1,8 +1,8 @@
-"""A serializable transaction overwrites an acknowledged update, if it read the row in a join with a view or with another source.
+"""A repeatable transaction overwrites an acknowledged update, if it read the row in a join with a view or with another source.
 
 Promise: "Writes are serializable: a conflict is 40001". docs/guides/transactions.md, "Transactions": "reads of the source that a
 transaction writes to take part in its conflicts".
-Steps, with default settings and no fault: in BEGIN ISOLATION LEVEL SERIALIZABLE, read an account's balance of 100 with a statement that
+Steps, with default settings and no fault: in BEGIN ISOLATION LEVEL REPEATABLE READ, read an account's balance of 100 with a statement that
 also names a view (or a table of another source). Another session deposits 50, and is acknowledged. The first writes back the balance
 that it read less 10, and commits.
 Expected: 40001, as in PostgreSQL and as here when the statement names only the table. The balance stays 150.
@@ -26,7 +26,7 @@ reads = {
 balances = {}
 for account, (name, read) in enumerate(reads.items()):
     other.execute(f"INSERT INTO a.accounts VALUES ({account}, 100)")
-    teller.execute("BEGIN ISOLATION LEVEL SERIALIZABLE")
+    teller.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
     rows = attempt(teller, read.format(account))
     other.execute(f"UPDATE a.accounts SET balance = balance + 50 WHERE id = {account}")
     if not isinstance(rows, str):

@@ -1,7 +1,7 @@
-"""A serializable query string or pipeline that joins a busy row, reads it alone and then writes gives 40001 every time.
+"""A repeatable query string or pipeline that joins a busy row, reads it alone and then writes gives 40001 every time.
 
 Promise (P81; docs/guides/transactions.md): "A single statement never conflicts. Nor do writes that arrive together with their commit."
-Steps: two clients keep updating one row of a.t. Another sends, in one piece: BEGIN ISOLATION LEVEL SERIALIZABLE, a read of that row
+Steps: two clients keep updating one row of a.t. Another sends, in one piece: BEGIN ISOLATION LEVEL REPEATABLE READ, a read of that row
   joined to b.t, a read of it alone, a write to a, COMMIT.
 Expected: each commits, as each did before eecbeb35.
 Got: 40001, after the gateway's 20 tries. No fault is needed.
@@ -57,7 +57,7 @@ for send in as_string, as_pipeline:
     for target in "a", "b":
         for _ in range(5):
             statements = [
-                "BEGIN ISOLATION LEVEL SERIALIZABLE",
+                "BEGIN ISOLATION LEVEL REPEATABLE READ",
                 "SELECT x.v FROM a.t x JOIN b.t y USING (id) WHERE id = 1",
                 *([] if os.environ.get("CONTROL") else ["SELECT v FROM a.t WHERE id = 1"]),
                 f"UPDATE {target}.out SET v = v + 1 WHERE id = 1",

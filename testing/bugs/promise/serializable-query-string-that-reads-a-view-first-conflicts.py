@@ -1,7 +1,7 @@
-"""A serializable query string or pipeline that reads a view, and then updates a busy row from another source, gives 40001 every time.
+"""A repeatable query string or pipeline that reads a view, and then updates a busy row from another source, gives 40001 every time.
 
 Promise (P81; docs/guides/transactions.md): "A single statement never conflicts. Nor do writes that arrive together with their commit."
-Steps: two clients keep updating one row of a.t. Another sends, in one piece: BEGIN ISOLATION LEVEL SERIALIZABLE, a read of a view of b,
+Steps: two clients keep updating one row of a.t. Another sends, in one piece: BEGIN ISOLATION LEVEL REPEATABLE READ, a read of a view of b,
   an UPDATE of that row FROM b.t, COMMIT.
 Expected: each commits.
 Got: 40001, after the gateway's 20 tries. No fault is needed. It is older than eecbeb35.
@@ -58,7 +58,7 @@ outcomes = Counter()
 for send in as_string, as_pipeline:
     for _ in range(5):
         statements = [
-            "BEGIN ISOLATION LEVEL SERIALIZABLE",
+            "BEGIN ISOLATION LEVEL REPEATABLE READ",
             *([] if os.environ.get("CONTROL") else ["SELECT v FROM rates"]),
             "UPDATE a.t x SET v = x.v + y.v FROM b.t y WHERE x.id = y.id",
             "COMMIT",

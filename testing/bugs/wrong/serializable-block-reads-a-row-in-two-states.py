@@ -1,4 +1,4 @@
-"""A SERIALIZABLE block reads one row in two states, even going back, and commits with no error.
+"""A REPEATABLE READ block reads one row in two states, even going back, and commits with no error.
 
 Promise (P19, P71; docs/guides/transactions.md): "Above READ COMMITTED, a read of a source's tables also gives 40001 if an earlier one's answer has
   changed." PostgreSQL gives the same row every time.
@@ -26,7 +26,7 @@ for source in "ab":
 
 
 def values_around_an_update(first, *later):
-    reader.execute("BEGIN ISOLATION LEVEL SERIALIZABLE")
+    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
     answers = [attempt(reader, first.format(1))]
     writer.execute("UPDATE a.t SET v = v + 1 WHERE id = 1")
     answers += [attempt(reader, (first if CONTROL else query).format(1)) for query in later]
@@ -39,7 +39,7 @@ def values_around_an_update(first, *later):
 
 seen = [values_around_an_update(ALONE, JOINED), values_around_an_update(JOINED, ALONE, JOINED)]
 
-reader.execute("BEGIN ISOLATION LEVEL SERIALIZABLE")
+reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
 first = attempt(reader, JOINED.format(2))
 writer.execute("UPDATE a.t SET v = v + CASE id WHEN 2 THEN -10 ELSE 10 END WHERE id IN (2, 3)")
 second = attempt(reader, (JOINED if CONTROL else ALONE).format(3))

@@ -2,7 +2,7 @@
 
 Promise (docs/guides/transactions.md, "What a read sees"; P11): one real moment. "A table that was made after the moment gives 40001, and so does a name that has
 since passed to another table or column."
-Steps, with no fault. No shipment ever lacks its order. BEGIN ISOLATION LEVEL SERIALIZABLE, and read a view. Another client deletes the shipments, and then
+Steps, with no fault. No shipment ever lacks its order. BEGIN ISOLATION LEVEL REPEATABLE READ, and read a view. Another client deletes the shipments, and then
 empties the orders by DROP TABLE and CREATE TABLE. The first runs INSERT INTO a.alerts SELECT the orphans, and commits.
 Likewise with a column that is dropped and added again.
 Expected: no row, or 40001. Got: the alert is committed, each time (5 of 5 for each, at 2d84ce52).
@@ -28,7 +28,7 @@ REMAKE = f"DROP TABLE a.orders; {ORDERS}"
 def outcome(change, statement):
     other.execute("TRUNCATE a.orders, a.alerts; INSERT INTO a.orders VALUES (1, true)")
     other.execute("INSERT INTO b.shipments VALUES (1)")
-    db.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT * FROM total")
+    db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM total")
     other.execute("DELETE FROM b.shipments")
     other.execute(change)
     answer = attempt(db, statement) or attempt(db, "COMMIT")

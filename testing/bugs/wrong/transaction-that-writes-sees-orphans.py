@@ -4,7 +4,7 @@ Promise (docs/guides/transactions.md, "What a read sees"; P11): "several views o
 statement starts". docs/concepts.md has this very query, as the row that must never appear.
 
 Steps, with no fault. A service inserts an order, waits for the answer, and then inserts its shipment. So no shipment ever lacks its order.
-1. BEGIN ISOLATION LEVEL SERIALIZABLE, and read a view. The service adds an order and its shipment. Then one statement, INSERT INTO
+1. BEGIN ISOLATION LEVEL REPEATABLE READ, and read a view. The service adds an order and its shipment. Then one statement, INSERT INTO
    shipments.alerts SELECT the orphans, and COMMIT.
 2. While the service runs: a plain BEGIN, a write to `orders`, and SELECT the orphans.
 Expected: no orphan, or 40001.
@@ -55,10 +55,10 @@ def count(*block):
 
 
 ALERT = f"INSERT INTO shipments.alerts {ORPHANS} RETURNING id"
-SERIALIZABLE = "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT * FROM total"
+REPEATABLE = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM total"
 found = {
-    "1": count(SERIALIZABLE, ship, ALERT, "COMMIT"),
-    "1 without a write": count(SERIALIZABLE, ship, ORPHANS, "COMMIT"),
+    "1": count(REPEATABLE, ship, ALERT, "COMMIT"),
+    "1 without a write": count(REPEATABLE, ship, ORPHANS, "COMMIT"),
     "1 under a plain BEGIN": count("BEGIN; SELECT * FROM total", ship, ALERT, "COMMIT"),
 }
 threading.Thread(target=keep_shipping, daemon=True).start()

@@ -20,7 +20,16 @@ public sealed interface Operation {
         return switch (this) {
             case Change change -> change.write().table();
             case Load load -> load.table();
-            case Read _, Drop _, Alter _, Fence _ -> null;
+            case Read _, Unchanged _, Drop _, Alter _, Fence _ -> null;
+        };
+    }
+
+    /** The table that it only reads, if any. */
+    default @Nullable TableDef scanned() {
+        return switch (this) {
+            case Read read -> read.scan().table();
+            case Unchanged unchanged -> unchanged.table();
+            case Change _, Load _, Drop _, Alter _, Fence _ -> null;
         };
     }
 
@@ -30,7 +39,7 @@ public sealed interface Operation {
             case Change change -> Weights.of(change.write());
             case Load load -> Weights.of(load.table());
             case Read read -> Weights.of(read.scan());
-            case Drop _, Alter _, Fence _ -> 0;
+            case Unchanged _, Drop _, Alter _, Fence _ -> 0;
         };
     }
 
@@ -42,7 +51,7 @@ public sealed interface Operation {
                     case Change change -> change.parameters().length;
                     case Load load -> load.rows().byteSize();
                     case Read read -> read.parameters().length;
-                    case Drop _, Alter _, Fence _ -> 0L;
+                    case Unchanged _, Drop _, Alter _, Fence _ -> 0L;
                 };
     }
 
@@ -76,6 +85,12 @@ public sealed interface Operation {
             this(scan, parameters, nowMicros, false);
         }
     }
+
+    /**
+     * Stands for a read of a whole table as it was at a position, and costs nothing for its rows. It fails with 40001, now or at
+     * any later call, once another transaction may have changed the table since. It needs cluster version 7.
+     */
+    record Unchanged(TableDef table, long since) implements Operation {}
 
     /**
      * Prepares for DDL that can void the plans of a table. From this transaction's commit on, other operations on the table

@@ -75,7 +75,7 @@ record Recorded(
             case Operation.Change change -> change.write();
             case Operation.Load load -> load.restored() ? load : load.table();
             case Operation.Read read -> read.digested() ? read : read.scan();
-            case Operation.Drop _, Operation.Alter _, Operation.Fence _ -> operation;
+            case Operation.Unchanged _, Operation.Drop _, Operation.Alter _, Operation.Fence _ -> operation;
         };
     }
 }

@@ -326,7 +326,7 @@ final class RemoteTransaction implements Transaction {
         if (!abandoned) {
             calls.add(call);
             for (Operation operation : call.operations()) {
-                hasWrites |= !(operation instanceof Operation.Read);
+                hasWrites |= operation.scanned() == null;
             }
         }
     }

@@ -1,6 +1,7 @@
 package io.freshet.source.client;
 
 import io.freshet.core.row.RowBatch;
+import io.freshet.plan.TableDef;
 import io.freshet.source.Operation;
 import io.freshet.source.wire.WriterProtocol;
 import java.util.ArrayList;
@@ -75,6 +76,7 @@ final class StatementSlots {
             case Operation.Change change -> new WriterProtocol.WriteTemplate(change.write());
             case Operation.Read read -> new WriterProtocol.ScanTemplate(read.scan(), read.digested());
             case Operation.Load load -> new WriterProtocol.LoadTemplate(load.table(), load.restored());
+            case Operation.Unchanged(TableDef table, long since) -> new WriterProtocol.UnchangedTemplate(table, since);
             case Operation.Drop drop -> new WriterProtocol.DropTemplate(drop.table());
             case Operation.Alter alter -> new WriterProtocol.AlterTemplate(alter.table());
             case Operation.Fence fence ->
@@ -87,7 +89,7 @@ final class StatementSlots {
             case Operation.Change change -> step(slot, template, change.parameters(), change.nowMicros(), null, step);
             case Operation.Read read -> step(slot, template, read.parameters(), read.nowMicros(), null, step);
             case Operation.Load load -> step(slot, template, NO_PARAMETERS, 0, load.rows(), step);
-            case Operation.Drop _, Operation.Alter _, Operation.Fence _ ->
+            case Operation.Unchanged _, Operation.Drop _, Operation.Alter _, Operation.Fence _ ->
                 step(slot, template, NO_PARAMETERS, 0, null, step);
         };
     }

@@ -48,7 +48,7 @@ public final class Rehearsal {
                 database,
                 _ -> null,
                 _ -> 0,
-                new RecentWrites(),
+                new RecentWrites(0),
                 new IndexAdvisor(_ -> {}),
                 new ReturnedRows(Long.MAX_VALUE),
                 Long.MAX_VALUE);

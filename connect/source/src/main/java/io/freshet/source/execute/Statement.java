@@ -113,6 +113,8 @@ public final class Statement {
             compiled = switch (template) {
                 case WriterProtocol.WriteTemplate write -> compile(write.write(), null);
                 case WriterProtocol.ScanTemplate scan -> compile(scan.scan());
+                case WriterProtocol.UnchangedTemplate unchanged ->
+                    new Compiled(inputs -> requireUnchanged(inputs, unchanged.since()), null);
                 case WriterProtocol.LoadTemplate load ->
                     new Compiled(inputs -> NewRows.ofLoad(inputs, load.restored()), null);
                 case WriterProtocol.DropTemplate _ -> new Compiled(Statement::truncate, null);
@@ -161,6 +163,13 @@ public final class Statement {
         return rows.stream()
                 .map(row -> row.stream().map(Scalar::compile).toArray(Scalar[]::new))
                 .toList();
+    }
+
+    private static Execution requireUnchanged(Execution.Inputs inputs, long since) {
+        if (inputs.work().noteWhole() > since) {
+            throw Job.CONFLICT.toException();
+        }
+        return _ -> true;
     }
 
     private static Execution deleteAll(Execution.Inputs inputs) {

@@ -248,11 +248,18 @@ final class TableWork {
 
     /** Whether there is no row, which counts as reading the whole table. */
     boolean isEmpty() {
-        observe(context.recentWrites().ofTable(table));
+        noteWhole();
+        return rowCount() == 0;
+    }
+
+    /** Notes that the whole table is being read, and gives a position after which it has not changed. */
+    long noteWhole() {
+        long changed = context.recentWrites().ofTable(table);
+        observe(changed);
         if (reads != null) {
             reads.addEverything();
         }
-        return rowCount() == 0;
+        return changed;
     }
 
     /** Deletes every row, and returns how many there were. */

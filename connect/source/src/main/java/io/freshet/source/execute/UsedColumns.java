@@ -33,7 +33,10 @@ final class UsedColumns {
             }
             case WriterProtocol.LoadTemplate load ->
                 load.table().visiblePlaces().forEach(used.places::set);
-            case WriterProtocol.DropTemplate _, WriterProtocol.AlterTemplate _, WriterProtocol.FenceTemplate _ -> {}
+            case WriterProtocol.UnchangedTemplate _,
+                    WriterProtocol.DropTemplate _,
+                    WriterProtocol.AlterTemplate _,
+                    WriterProtocol.FenceTemplate _ -> {}
         }
         return used;
     }

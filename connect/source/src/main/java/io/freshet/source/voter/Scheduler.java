@@ -80,11 +80,10 @@ final class Scheduler {
             Acknowledgements acknowledgements,
             Continuity continuity,
             TimeSlice slice) {
-        RecentWrites recentWrites = new RecentWrites();
-        recentWrites.recordEverything(database.point().head());
+        RecentWrites recentWrites = new RecentWrites(database.point().head());
         IndexAdvisor advisor = new IndexAdvisor(index -> {
             // Earlier changes were not recorded under the values of this column.
-            recentWrites.recordEverything(proposer.head());
+            recentWrites.recordAllValues(proposer.head());
             proposer.propose(index);
         });
         long maxTransactionBytes = env.config().get(ClusterSetting.SOURCE_TRANSACTION_BYTES);

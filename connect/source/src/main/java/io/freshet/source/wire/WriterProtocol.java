@@ -7,6 +7,7 @@ import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.Hashing;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.core.row.RowBatch;
 import io.freshet.plan.TableDef;
@@ -165,6 +166,10 @@ public final class WriterProtocol {
             TableDef table,
             @Nullable SqlError unlessEmpty,
             @Nullable Long joint) implements Template {}
+
+    @Tag(7)
+    @Since(7)
+    public record UnchangedTemplate(TableDef table, long since) implements Template {}
 
     /** What the primary sends about a {@link Run}: any number of {@link Rows}, and then one of the others. */
     public sealed interface Reply extends LeaderWriter.Reply {}

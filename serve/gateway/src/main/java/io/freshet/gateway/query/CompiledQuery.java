@@ -11,6 +11,7 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnUse;
 import io.freshet.plan.Plan;
 import io.freshet.plan.Pushdown;
+import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.Write;
 import io.freshet.plan.read.Conditions;
@@ -65,6 +66,7 @@ public final class CompiledQuery {
     private final boolean isFixed;
 
     private volatile OneShot.@Nullable Compiled operators;
+    private volatile @Nullable List<TableDef> behindViews;
     private final List<ViewDef> views;
     private final Catalog catalog;
     private final Predicate<ViewDef> stored;
@@ -212,6 +214,16 @@ public final class CompiledQuery {
                 .orElseThrow()
                 .getKey()
                 .scan;
+    }
+
+    /** The tables that its {@link #views} are computed from, through any others. */
+    List<TableDef> behindViews() {
+        List<TableDef> known = behindViews;
+        if (known == null) {
+            known = new Origins(catalog, views, List.of()).allTables().toList();
+            behindViews = known;
+        }
+        return known;
     }
 
     Catalog catalog() {

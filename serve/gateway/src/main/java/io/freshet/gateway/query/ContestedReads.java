@@ -43,6 +43,10 @@ public final class ContestedReads {
         }
     }
 
+    void addWhole(TableDef table) {
+        wholeTables.add(table);
+    }
+
     public void clear() {
         reads.clear();
         wholeTables.clear();

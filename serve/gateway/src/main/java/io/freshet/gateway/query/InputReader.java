@@ -403,8 +403,16 @@ final class InputReader {
                     snapshot.noteNames(tables);
                     return checkMixedReads(snapshot);
                 })
+                .thenCompose(_ -> noteSerialReads())
                 .thenApply(_ -> answers)
                 .whenComplete((_, failure) -> closeIfFailed(answers, failure));
+    }
+
+    private CompletableFuture<Done> noteSerialReads() {
+        SerialReads serial = scope.serialReads();
+        return serial == null
+                ? Futures.done()
+                : serial.add(job, tablesOutside(null), failedAtPrimary ? List.of() : query.behindViews());
     }
 
     private CompletableFuture<Done> checkMixedReads(Snapshot snapshot) {
@@ -565,9 +573,17 @@ final class InputReader {
                                 input.view(),
                                 filter,
                                 input.wanted(limit),
-                                cluster.atLeast(names, scope.minFrontier()),
+                                cluster.atLeast(names, leastFrontier()),
                                 cluster.env())
                 : at.pin().read(input.view(), filter, input.wanted(limit));
+    }
+
+    /** A moment holds the session's commits anyway. */
+    private Frontier leastFrontier() {
+        OwnCommits own = scope.ownCommits();
+        return own == null || own.isEmpty()
+                ? scope.minFrontier()
+                : scope.minFrontier().join(own.to(query.behindViews()));
     }
 
     private boolean isStalled(ViewDef view) {

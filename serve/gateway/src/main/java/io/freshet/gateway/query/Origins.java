@@ -69,7 +69,7 @@ record Origins(Catalog catalog, List<ViewDef> views, List<TableDef> tables) {
                 && views.stream().noneMatch(cluster.catalog().replacements()::isLeftBehind));
     }
 
-    private Stream<TableDef> allTables() {
+    Stream<TableDef> allTables() {
         List<TableDef> all = new ArrayList<>(tables);
         Set<Long> seen = new HashSet<>();
         for (Queue<ViewDef> left = new ArrayDeque<>(views); !left.isEmpty(); ) {
@@ -78,7 +78,7 @@ record Origins(Catalog catalog, List<ViewDef> views, List<TableDef> tables) {
                 view.plan().find(Plan.TableScan.class).forEach(scan -> all.add(scan.table()));
                 view.plan()
                         .find(Plan.ViewScan.class)
-                        .forEach(scan -> catalog.view(scan.viewId()).ifPresent(left::add));
+                        .forEach(scan -> left.add(catalog.view(scan.viewId()).orElseThrow(Cluster::namesChanged)));
             }
         }
         return all.stream();

@@ -34,6 +34,16 @@ public interface ReadScope {
         return null;
     }
 
+    /** Where to note every read, or null unless the transaction is SERIALIZABLE and may write. */
+    default @Nullable SerialReads serialReads() {
+        return null;
+    }
+
+    /** The earlier commits of its session, or null if a view that is read as it stands need not hold them. */
+    default @Nullable OwnCommits ownCommits() {
+        return null;
+    }
+
     /** Does what must come before its {@link #snapshot} is taken. */
     default CompletableFuture<Done> beforeMoment(Job job) {
         return Futures.done();

@@ -198,6 +198,9 @@ final class PreparedCommit {
             cluster.meters().commits().record(cluster.env().nanoTime() - startNanos, TimeUnit.NANOSECONDS);
             if (done.position() != TransactionResult.NO_POSITION) {
                 session.settings.recordCommit(source(), done.position());
+                for (Operation.Change change : changes) {
+                    session.transactions.ownCommits().add(change.write().table().id(), done.position(), catalog);
+                }
             }
             session.readyForQuery();
         }

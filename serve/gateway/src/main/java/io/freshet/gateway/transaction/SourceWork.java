@@ -10,8 +10,11 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.limit.Pace;
 import io.freshet.gateway.net.Output;
+import io.freshet.gateway.query.ContestedReads;
 import io.freshet.gateway.query.MixedReads;
 import io.freshet.gateway.query.ReplicaReads;
+import io.freshet.gateway.query.SerialReads;
+import io.freshet.gateway.query.Snapshot;
 import io.freshet.plan.TableDef;
 import io.freshet.source.Operation;
 import io.freshet.source.TransactionResult;
@@ -58,6 +61,7 @@ public final class SourceWork {
 
     private @Nullable ReplicaReads replicaReads;
     private @Nullable MixedReads mixedReads;
+    private @Nullable SerialReads serialReads;
 
     private final WriteQueue queue;
     private final Histories histories;
@@ -211,11 +215,9 @@ public final class SourceWork {
         Check.that(!queue.hasQueued(), "operations would overtake queued writes");
         requireCurrent(source);
         for (Operation operation : operations) {
-            if (operation instanceof Operation.Read each
-                    && read.stream()
-                            .noneMatch(
-                                    table -> table.id() == each.scan().table().id())) {
-                read.add(each.scan().table());
+            TableDef scanned = operation.scanned();
+            if (scanned != null && read.stream().noneMatch(table -> table.id() == scanned.id())) {
+                read.add(scanned);
             }
         }
         return call(job, source, operations, false).thenApply(SourceWork::effects);
@@ -241,6 +243,18 @@ public final class SourceWork {
             mixedReads = new MixedReads(cluster, replicaReads(), this::checkReplicaReads);
         }
         return mixedReads;
+    }
+
+    SerialReads serialReads(Snapshot snapshot, ContestedReads contested) {
+        if (serialReads == null) {
+            serialReads = new SerialReads(cluster, snapshot, contested, this::execute);
+        }
+        return serialReads;
+    }
+
+    /** The ids of the tables that its answered writes were about. */
+    Set<Long> writtenTables() {
+        return changedRows.keySet();
     }
 
     /** Fails with 40001 unless what was read of a source at its replicas still holds. Nothing may be queued. */
@@ -269,6 +283,7 @@ public final class SourceWork {
                     requireCurrent(source);
                     prepared.add(source);
                     return (source.equals(target) ? Futures.done() : checkReplicaReads(job, source))
+                            .thenCompose(_ -> serialReads == null ? Futures.done() : serialReads.watch(job, source))
                             .thenCompose(_ -> execute(job, source, bySource.getOrDefault(source, List.of())));
                 }));
     }

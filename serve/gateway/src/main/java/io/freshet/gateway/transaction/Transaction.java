@@ -16,8 +16,10 @@ import io.freshet.gateway.cluster.TransactionIds.Standing;
 import io.freshet.gateway.net.Output;
 import io.freshet.gateway.query.ContestedReads;
 import io.freshet.gateway.query.MixedReads;
+import io.freshet.gateway.query.OwnCommits;
 import io.freshet.gateway.query.ReadScope;
 import io.freshet.gateway.query.ReplicaReads;
+import io.freshet.gateway.query.SerialReads;
 import io.freshet.gateway.query.Snapshot;
 import io.freshet.gateway.settings.Setting;
 import io.freshet.gateway.settings.Settings;
@@ -47,6 +49,7 @@ public final class Transaction implements ReadScope {
     private final Settings settings;
     private final SourceWork sources;
     private final ContestedReads contested;
+    private final OwnCommits ownCommits;
     private final Enforcement enforcement = new Enforcement();
     private final DroppedNames droppedNames = new DroppedNames();
     private final long nowMicros;
@@ -85,12 +88,19 @@ public final class Transaction implements ReadScope {
 
     final Savepoints savepoints = new Savepoints();
 
-    Transaction(Cluster cluster, User user, Settings settings, Output output, ContestedReads contested) {
+    Transaction(
+            Cluster cluster,
+            User user,
+            Settings settings,
+            Output output,
+            ContestedReads contested,
+            OwnCommits ownCommits) {
         this.cluster = cluster;
         this.user = user;
         this.settings = settings;
         this.sources = new SourceWork(cluster, output);
         this.contested = contested;
+        this.ownCommits = ownCommits;
         this.nowMicros = cluster.env().wallMicros();
         this.begunNanos = cluster.env().nanoTime();
         this.readOnly = settings.readOnlyByDefault();
@@ -246,10 +256,15 @@ public final class Transaction implements ReadScope {
         }
     }
 
-    /** Has the primary vouch for what was read of a source at its replicas. Call it before writing to that source. */
+    /** Has the primary vouch for what was read of a source elsewhere. Call it before writing to that source. */
     public CompletableFuture<Done> checkEarlierReads(Job job, String source) {
         aim = source;
-        return readOnly || !sources.wouldTurnTo(source) ? Futures.done() : sources.checkReplicaReads(job, source);
+        if (readOnly) {
+            return Futures.done();
+        }
+        CompletableFuture<Done> serial =
+                isSerializable() ? beginSerialReads().beforeWrite(job, source) : Futures.done();
+        return sources.wouldTurnTo(source) ? serial.thenCompose(_ -> sources.checkReplicaReads(job, source)) : serial;
     }
 
     /** Gets ready to write to a table, if this transaction may. */
@@ -340,6 +355,24 @@ public final class Transaction implements ReadScope {
     }
 
     @Override
+    public @Nullable SerialReads serialReads() {
+        return isSerializable() && (mayUsePrimaries() || sources.target() != null) ? beginSerialReads() : null;
+    }
+
+    /** A statement that stands alone gets a moment too, so that a later try can hold its views' tables still from before that. */
+    private SerialReads beginSerialReads() {
+        if (snapshot == null) {
+            snapshot = new Snapshot(cluster);
+        }
+        return sources.serialReads(snapshot, contested);
+    }
+
+    @Override
+    public @Nullable OwnCommits ownCommits() {
+        return isAlone() ? null : ownCommits;
+    }
+
+    @Override
     public @Nullable ContestedReads contestedReads() {
         return snapshot == null ? null : contested;
     }
@@ -426,6 +459,10 @@ public final class Transaction implements ReadScope {
         return readOnly || isAboveReadCommitted();
     }
 
+    private boolean isSerializable() {
+        return isolation.equals("serializable");
+    }
+
     private boolean isAboveReadCommitted() {
         return !isolation.startsWith("read ");
     }
@@ -483,7 +520,7 @@ public final class Transaction implements ReadScope {
                 .thenCompose(_ -> sources.commit(job, !explicit, source == null ? null : id))
                 .thenCompose(position -> (source == null ? commitAtController(job) : Futures.done()).thenApply(done -> {
                     if (position != TransactionResult.NO_POSITION) {
-                        settings.recordCommit(Check.notNull(sources.target(), "the source"), position);
+                        recordCommit(position);
                     }
                     return done;
                 }))
@@ -506,9 +543,14 @@ public final class Transaction implements ReadScope {
     private CompletableFuture<Done> land(Job job, Definitions committed) {
         String source = Check.notNull(sources.target(), "the source");
         return committed.land(job, source).thenApply(position -> {
-            settings.recordCommit(source, position);
+            recordCommit(position);
             return Done.DONE;
         });
+    }
+
+    private void recordCommit(long position) {
+        settings.recordCommit(Check.notNull(sources.target(), "the source"), position);
+        sources.writtenTables().forEach(table -> ownCommits.add(table, position, cluster.catalog()));
     }
 
     private CompletableFuture<Done> commitAtController(Job job) {

@@ -11,6 +11,7 @@ import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.net.Output;
 import io.freshet.gateway.query.Absences;
 import io.freshet.gateway.query.ContestedReads;
+import io.freshet.gateway.query.OwnCommits;
 import io.freshet.gateway.query.Snapshot;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.gateway.wire.Backend;
@@ -47,6 +48,7 @@ public final class Transactions {
     private final CommitGuard guard;
     private final Consumer<Boolean> onEnd;
     private final ContestedReads contested = new ContestedReads();
+    private final OwnCommits ownCommits = new OwnCommits();
     private @Nullable Transaction current;
     private boolean failed;
     private int reruns;
@@ -70,10 +72,14 @@ public final class Transactions {
     /** The open transaction, or a new implicit one. */
     public Transaction current() {
         if (current == null) {
-            current = new Transaction(cluster, user, settings, output, contested);
+            current = new Transaction(cluster, user, settings, output, contested, ownCommits);
             insistIfDue();
         }
         return current;
+    }
+
+    public OwnCommits ownCommits() {
+        return ownCommits;
     }
 
     /** When the open transaction began, or else the present. */

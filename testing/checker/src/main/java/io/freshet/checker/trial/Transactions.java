@@ -59,9 +59,10 @@ final class Transactions {
         void deposit(String read) {
             int account = random.nextInt(ACCOUNTS) + 1;
             String ticket = tickets.next();
+            // SERIALIZABLE refuses a writer that joins the fees of another source.
+            String level = read.contains(",") ? "REPEATABLE READ" : "SERIALIZABLE";
             Answer answer = session.attemptAll(
-                    random.nextBoolean() ? "BEGIN" : "BEGIN ISOLATION LEVEL SERIALIZABLE",
-                    read + " WHERE id = " + account);
+                    random.nextBoolean() ? "BEGIN" : "BEGIN ISOLATION LEVEL " + level, read + " WHERE id = " + account);
             if (answer.isOk() && !answer.rows().isEmpty()) {
                 String seen = answer.rows().getFirst();
                 String note = "INSERT INTO %s VALUES (%s, %d, %s)";

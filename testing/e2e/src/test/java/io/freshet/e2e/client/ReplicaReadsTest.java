@@ -33,7 +33,7 @@ class ReplicaReadsTest {
     void aChangeBeforeTheFirstWriteConflictsEvenAfterARollbackToASavepoint(String other) throws SQLException {
         try (Client teller = Client.of(1);
                 Client rival = Client.of(2)) {
-            teller.run("BEGIN ISOLATION LEVEL SERIALIZABLE", read(other), "SAVEPOINT s");
+            teller.run("BEGIN ISOLATION LEVEL REPEATABLE READ", read(other), "SAVEPOINT s");
             rival.run(DEPOSIT + 1);
             assertThat(teller.error("UPDATE orders.balances SET balance = 0 WHERE id = 1"))
                     .isEqualTo("40001");
@@ -56,7 +56,7 @@ class ReplicaReadsTest {
     void aChangeToWhatWasNotReadDoesNot() throws SQLException {
         try (Client teller = Client.of(1);
                 Client rival = Client.of(2)) {
-            teller.run("BEGIN ISOLATION LEVEL SERIALIZABLE");
+            teller.run("BEGIN ISOLATION LEVEL REPEATABLE READ");
             String balance = teller.value(read("shipments.fees"));
             rival.run(DEPOSIT + 2, "UPDATE orders.balances SET note = note || 'x'");
             teller.run("UPDATE orders.balances SET balance = " + balance + " WHERE id = 1", "COMMIT");

@@ -38,7 +38,7 @@ class MixedReadsSimulationTest {
         succeed("CREATE TABLE b.one (k int PRIMARY KEY); INSERT INTO b.one VALUES (1)");
         succeed("CREATE MATERIALIZED VIEW ones AS TABLE b.one");
         succeed("TABLE ones");
-        succeed("BEGIN ISOLATION LEVEL SERIALIZABLE");
+        succeed("BEGIN ISOLATION LEVEL REPEATABLE READ");
     }
 
     @ParameterizedTest
@@ -230,7 +230,7 @@ class MixedReadsSimulationTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"READ COMMITTED, 2", "READ COMMITTED, 1", "SERIALIZABLE, 2", "SERIALIZABLE, 1"})
+    @CsvSource({"READ COMMITTED, 2", "READ COMMITTED, 1", "REPEATABLE READ, 2", "REPEATABLE READ, 1"})
     void aJoinThatFailedStopsALaterWriteOnlyIfItsRowHasChanged(String level, int changed) {
         succeed("SET TRANSACTION ISOLATION LEVEL " + level + "; SAVEPOINT s");
         assertThat(block.run("SELECT FROM (SELECT id FROM a.kept WHERE id = 1 AND 1 / v = 1) k, b.one")
@@ -258,7 +258,7 @@ class MixedReadsSimulationTest {
         String reads =
                 IntStream.rangeClosed(1, 24).mapToObj(id -> ALONE + id + "; ").collect(Collectors.joining());
 
-        succeed("BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE ones; " + NAP + reads
+        succeed("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE ones; " + NAP + reads
                 + "INSERT INTO a.notes VALUES (1); COMMIT");
     }
 
@@ -290,7 +290,7 @@ class MixedReadsSimulationTest {
         succeed("ROLLBACK");
         change(BUMP + 1);
         keepBumping();
-        succeed("BEGIN ISOLATION LEVEL SERIALIZABLE; " + statements + "; COMMIT");
+        succeed("BEGIN ISOLATION LEVEL REPEATABLE READ; " + statements + "; COMMIT");
     }
 
     @ParameterizedTest

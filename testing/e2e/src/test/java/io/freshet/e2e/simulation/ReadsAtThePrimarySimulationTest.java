@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Tables that are read at their primary, beside moments and frontiers. Each shipment is inserted after its order. */
 class ReadsAtThePrimarySimulationTest {
     private static final String ORPHANS = "SELECT id FROM b.shipments WHERE id NOT IN (SELECT id FROM a.bought)";
-    private static final String EARLY_MOMENT = "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT * FROM shipped";
+    private static final String EARLY_MOMENT = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM shipped";
     private static final String JOINING_WRITE = "INSERT INTO a.notes SELECT id FROM a.bought JOIN shipped USING (id)";
 
     private final Scenario scenario = new Scenario(1);
@@ -44,7 +44,7 @@ class ReadsAtThePrimarySimulationTest {
     @Test
     void aNewPrimaryDoesNotTakeATableForUnchanged() {
         succeed("CREATE MATERIALIZED VIEW noted AS SELECT id FROM a.notes");
-        succeed("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT * FROM noted");
+        succeed("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM noted");
         ship(1);
         sim.config().sourceVoters("b").forEach(voter -> sim.node(voter).restart());
         sim.runFor(ofSeconds(3));
@@ -138,7 +138,8 @@ class ReadsAtThePrimarySimulationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"%s", "BEGIN; %s; COMMIT", "BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE a.notes; %s; COMMIT"})
+    @ValueSource(
+            strings = {"%s", "BEGIN; %s; COMMIT", "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE a.notes; %s; COMMIT"})
     void soDoesAQueryStringThatWrites(String frame) {
         String writes = frame.formatted("INSERT INTO a.notes VALUES (7); " + JOINING_WRITE);
         List<String> voters = shipAndPause();

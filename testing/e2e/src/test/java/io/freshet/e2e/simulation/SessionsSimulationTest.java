@@ -54,6 +54,16 @@ class SessionsSimulationTest {
         });
     }
 
+    @Test
+    void serializableTransactionsHaveASerialOrderAndEveryWriterSeesItsSessionsCommits() {
+        ClusterSimulationTest.runAll(seeds(), seed -> {
+            Scenario scenario = new Scenario(seed);
+            Registrars registrars = new Registrars(scenario.sim, new SqlGateways(scenario));
+            strike(scenario, "a-\\d|(gateway|worker)-.*");
+            registrars.check();
+        });
+    }
+
     private static void strike(Scenario scenario, String victims) {
         Simulation sim = scenario.sim;
         scenario.loaded = false;
