@@ -1,4 +1,4 @@
-# Two old voters forget a commit: no fix is possible
+# Two old voters forget a commit
 
 Script: `lost/two-old-voters-forget-a-commit-that-only-they-had`, which is open. A model reading the manual listed it.
 
@@ -17,6 +17,24 @@ The same holds for `go-on` with one old copy, while the only other voter that ha
 | Have a third node sync each commit before it is acknowledged | Writes would stop for the loss of nodes that they are promised to outlast, and three old disks would do what two do now. |
 | Have the gateway sync the last position that it acknowledged | A sync in every commit's path. A source would also have to wait for every gateway after a restart, or miss the one that knows. |
 | Stop after every restart of most voters, until an operator vouches for them | No cluster would come back from a power cut by itself. |
-| Stop if a replica or a gateway that has kept running knows of a later commit | It would notice more cases, above all for a source that no view reads. It needs a new command by which the operator accepts the loss, since that is now done by dropping views. Not built. |
+| Stop if a replica or a gateway that has kept running knows of a later commit | It would notice more cases, above all for a source that no view reads. It needs a new command by which the operator accepts the loss, since that was done by dropping views. Built for gateways: see below. |
 
-All of this is by reasoning. Nothing was changed.
+All of this is by reasoning.
+
+## If a gateway knows
+
+Script: `lost/two-old-voters-forget-a-commit-that-a-running-gateway-saw`. A session that never lost its connection read its table without its own commit. Gateways already told each primary of their bookmarks,
+but that counted only while the controller was away. Once the controller was content, the primary even answered that its own bookmark stood for theirs.
+
+**Fix.** A gateway's objection stops the source whenever it comes, and is logged. A doubt ends only when every gateway has spoken, or after 2 s. `freshet accept-loss` lets the source go on.
+
+| option | why not |
+| --- | --- |
+| One more condition in the controller's check | Tried: the script passed. But it races with the testimony, a restart of the gateway and a new primary forget it, and nothing could end it. |
+| Wait for every gateway | One lost machine would keep every source down after a power cut. |
+| Ignore a gateway that comes late | Its sessions would miss their own commits in silence, which is the bug. |
+| Take the dropping of its views as acceptance | The controller also lets a source go on that never had a view. The voters can't tell the two apart. |
+
+**Cost.** While a gateway is down, a source whose voters have mostly restarted takes 2 s longer. A loss that views have read now takes two steps to accept. Two empty disks stop a source too, if a gateway knows of a commit that the third lacks.
+
+**Tests.** In `WitnessSimulationTest`: `noReadMissesACommitThatOnlyAGatewayKnowsOfThoughTheControllerIsContent` and `aGatewayThatComesLaterStillStopsTheSourceUntilTheLossIsAccepted`.

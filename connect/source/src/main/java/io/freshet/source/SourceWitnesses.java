@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 
-/** What one gateway has seen of each built-in source's log. It keeps a source whose log lacks that from going on at its replicas' word. */
+/** What one gateway has seen of each built-in source's log. A source whose log lacks that stops. */
 public final class SourceWitnesses {
     private static final Duration PERIOD = Duration.ofSeconds(1);
 

@@ -182,6 +182,7 @@ public final class PrimaryProbe implements SourceProbe {
                         attempt.onPosition.accept(held.position());
                     }
                 }
+                case ProbeProtocol.LossAccepted _ -> {}
                 case ProbeProtocol.Verdict verdict -> conclude(verdict.id(), verdict.stillTheHead());
                 case ProbeProtocol.FenceOverdue(TableDef table) -> onOverdueFence.accept(table);
                 case ProbeProtocol.Freed(long tableId) ->

@@ -35,6 +35,7 @@ public final class PrimaryWitness implements LeaderLink.Listener<WitnessProtocol
         } else if (!exists && link != null) {
             link.close();
             link = null;
+            forget();
         }
         send();
     }
@@ -48,6 +49,11 @@ public final class PrimaryWitness implements LeaderLink.Listener<WitnessProtocol
     public synchronized void onMessage(WitnessProtocol.Accepted accepted) {
         lastOfReign.values().removeAll(accepted.replaced());
         note(accepted.bookmark());
+    }
+
+    /** A later source of this name has a log of its own. */
+    private synchronized void forget() {
+        lastOfReign.clear();
     }
 
     private synchronized void send() {

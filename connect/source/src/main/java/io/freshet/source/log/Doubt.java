@@ -1,5 +1,6 @@
 package io.freshet.source.log;
 
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 
 /** Whether a source may have forgotten commits, from the surest to the worst. */
@@ -14,5 +15,9 @@ public enum Doubt {
     UNPROVEN,
     /** Commits are gone, or may be without a trace. Nobody knows the last position that was used. */
     @Tag(3)
-    LOST
+    LOST,
+    /** As {@link #LOST}, and a gateway has seen them. Only an operator ends this, since the gateway may forget. */
+    @Tag(5)
+    @Since(7)
+    CONTRADICTED
 }

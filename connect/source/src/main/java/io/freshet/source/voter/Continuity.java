@@ -3,6 +3,7 @@ package io.freshet.source.voter;
 import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.consensus.client.WriterLink;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.runtime.Env;
@@ -12,6 +13,7 @@ import io.freshet.source.log.Doubt;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.log.LogPoint;
 import io.freshet.source.state.Database;
+import io.freshet.source.wire.ProbeProtocol;
 import io.freshet.source.wire.WitnessProtocol;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -27,8 +29,10 @@ import org.slf4j.LoggerFactory;
  * that most of their folders are old, so after they have restarted the controller's bookmark decides. The doubt is logged,
  * since the group's own {@link ReplicatedGroup#memory} ends with its next command.
  *
- * <p>If the controller is away, the replicas' word is enough to take requests, unless a gateway
- * has seen more. A moment may still name more, so the new commits reach no replica until the controller has made its check.
+ * <p>If the controller is away, the replicas' word is enough to take requests. A moment may still name more, so the new
+ * commits reach no replica until the controller has made its check.
+ *
+ * <p>A gateway that has seen more overrules both, whenever it says so. Then only an operator lets the source go on.
  */
 final class Continuity {
     private static final Logger LOG = LoggerFactory.getLogger(Continuity.class);
@@ -52,8 +56,18 @@ final class Continuity {
     private final Set<Runnable> waiting = new LinkedHashSet<>();
     private Doubt doubt;
     private @Nullable SqlError refusal;
-    private long checks;
+    private Verdict controller = Verdict.AWAITED;
     private boolean tookWitnesses;
+    private boolean haveTestified;
+
+    /** How often the grounds for going on have changed, so that an entry which was proposed on earlier ones ends no doubt. */
+    private long turns;
+
+    private enum Verdict {
+        AWAITED,
+        CONTINUES,
+        LACKS_A_MOMENT
+    }
 
     /** Make it before anything else is proposed. */
     Continuity(Env env, ReplicatedGroup<LogPoint> group, Database database, Proposer proposer, Feeds feeds) {
@@ -61,7 +75,7 @@ final class Continuity {
         this.group = group;
         this.proposer = proposer;
         this.feeds = feeds;
-        this.gateways = new Testimonies(group);
+        this.gateways = new Testimonies(env, group);
         this.startNanos = env.nanoTime();
         this.doubt = database.doubt();
         Doubt own = ownDoubt();
@@ -74,6 +88,13 @@ final class Continuity {
         } else if (database.hasUncheckedCommits()) {
             feeds.withhold();
         }
+        if (doubt == Doubt.CONTRADICTED) {
+            explain();
+        } else if (isNew()) {
+            // A new cluster's gateways start last, and have seen nothing.
+            gateways.waitNoLonger();
+        }
+        gateways.await(() -> haveTestified = true);
         this.patience = env.schedule(PATIENCE, this::losePatience);
         this.settling = env.every(SETTLING_PERIOD, () -> {
             askWitnesses();
@@ -85,8 +106,11 @@ final class Continuity {
         if (group.memory().isSure()) {
             return Doubt.NONE;
         }
-        boolean isNew = proposer.head() == LogPoint.origin(env.config()).head();
-        return group.memory() == ReplicatedGroup.Memory.LOST && !isNew ? Doubt.LOST : Doubt.UNPROVEN;
+        return group.memory() == ReplicatedGroup.Memory.LOST && !isNew() ? Doubt.LOST : Doubt.UNPROVEN;
+    }
+
+    private boolean isNew() {
+        return proposer.head() == LogPoint.origin(env.config()).head();
     }
 
     boolean isSure() {
@@ -113,28 +137,17 @@ final class Continuity {
      * the source goes on. A deposed primary gives no verdict against its log, since it can't commit one.
      */
     void check(@Nullable Bookmark bookmark, Consumer<Boolean> continues) {
-        long check = ++checks;
-        if (bookmark != null && !group.continues(bookmark)) {
-            doubt = Doubt.LOST;
-            proposer.proposeLast(new LogEntry.Doubting(Doubt.LOST), () -> {
-                refuse(
-                        "has lost commits that views have read",
-                        "Put back its voters' folders, restore a backup, or DROP MATERIALIZED VIEW each view that reads it. Its tables can't be dropped before that.");
-                continues.accept(false);
-            });
-        } else if (isSure()) {
+        turns++;
+        if (bookmark == null || group.continues(bookmark)) {
+            controller = Verdict.CONTINUES;
             continues.accept(true);
-        } else {
-            if (doubt == Doubt.LOST) {
-                skipUsedPositions();
+            if (doubt == Doubt.CONTRADICTED && refusal != null) {
+                explain();
             }
-            proposer.proposeLast(new LogEntry.Doubting(Doubt.NONE), () -> {
-                if (check == checks) {
-                    feeds.endDoubt();
-                    goOn(Doubt.NONE);
-                    continues.accept(true);
-                }
-            });
+            endDoubt();
+        } else {
+            controller = Verdict.LACKS_A_MOMENT;
+            halt(doubt == Doubt.CONTRADICTED ? doubt : Doubt.LOST, () -> continues.accept(false));
         }
     }
 
@@ -142,12 +155,69 @@ final class Continuity {
     Link.Listener<WitnessProtocol.Testimony> acceptWitness(Link<WitnessProtocol.Accepted> link) {
         return testimony -> {
             gateways.hear(link.peer(), testimony);
+            if (doubt != Doubt.CONTRADICTED && gateways.showALoss(link.peer()) && ClusterVersion.spoken() >= 7) {
+                halt(
+                        Doubt.CONTRADICTED,
+                        () -> LOG.error(
+                                "This source lacks commits that {} has seen, and refuses requests.", link.peer()));
+            }
+            gateways.review();
             group.readBarrier(leads -> {
                 if (leads && (isSure() || (takesRequests() && !gateways.showALoss()))) {
                     link.send(new WitnessProtocol.Accepted(testimony.seen(), group.bookmark()));
                 }
             });
         };
+    }
+
+    /** An operator gives up the commits that only gateways know of. Those that views have read are the controller's to give up. */
+    void acceptLoss(Consumer<ProbeProtocol.LossAccepted> answer) {
+        gateways.await(() -> {
+            if (doubt == Doubt.CONTRADICTED) {
+                gateways.giveUp();
+                halt(Doubt.LOST, () -> {
+                    endDoubt();
+                    answer.accept(new ProbeProtocol.LossAccepted(true, refusal));
+                });
+            } else {
+                proposer.whenAcknowledged(() -> answer.accept(new ProbeProtocol.LossAccepted(false, refusal)));
+            }
+        });
+    }
+
+    /** Takes no more requests, and says why once that is committed. */
+    private void halt(Doubt known, Runnable then) {
+        turns++;
+        doubt = known;
+        proposer.proposeLast(new LogEntry.Doubting(known), () -> {
+            if (!isSure()) {
+                explain();
+            }
+            then.run();
+        });
+    }
+
+    /** Goes on once the gateways have had their say, if nobody objects by then. */
+    private void endDoubt() {
+        if (isSure() || doubt == Doubt.CONTRADICTED || controller != Verdict.CONTINUES) {
+            return;
+        }
+        refusal = null;
+        long turn = ++turns;
+        gateways.await(() -> {
+            if (turn != turns) {
+                return;
+            }
+            if (doubt == Doubt.LOST) {
+                skipUsedPositions();
+            }
+            proposer.proposeLast(new LogEntry.Doubting(Doubt.NONE), () -> {
+                if (turn == turns) {
+                    feeds.endDoubt();
+                    goOn(Doubt.NONE);
+                }
+            });
+        });
     }
 
     /** Comes before each reply to a writer. A refusal rests on nothing. */
@@ -161,6 +231,7 @@ final class Continuity {
     void stop() {
         patience.cancel();
         settling.cancel();
+        gateways.stop();
         waiting.clear();
     }
 
@@ -180,13 +251,14 @@ final class Continuity {
 
     /** While the controller's check is on its way, what is logged behind it must not take it back. */
     private boolean mayRepeatItself() {
-        return isSure() || (doubt == Doubt.WITNESSED && checks == 0);
+        return isSure() || (doubt == Doubt.WITNESSED && controller == Verdict.AWAITED);
     }
 
     private void askWitnesses() {
         if (doubt != Doubt.UNPROVEN
-                || checks > 0
+                || controller != Verdict.AWAITED
                 || tookWitnesses
+                || !haveTestified
                 || env.nanoTime() - startNanos < HEAD_START.toNanos()
                 || gateways.showALoss()
                 || !feeds.isWitnessed()) {
@@ -195,8 +267,9 @@ final class Continuity {
         LOG.info("The controller is away, and the witnesses know of no lost commit. This source takes requests again.");
         tookWitnesses = true;
         feeds.withhold();
+        long turn = turns;
         proposer.proposeLast(new LogEntry.Doubting(Doubt.WITNESSED), () -> {
-            if (checks == 0) {
+            if (turn == turns) {
                 goOn(Doubt.WITNESSED);
             }
         });
@@ -210,6 +283,21 @@ final class Continuity {
 
     private void losePatience() {
         if (!takesRequests() && refusal == null) {
+            explain();
+        }
+    }
+
+    private void explain() {
+        if (controller == Verdict.LACKS_A_MOMENT) {
+            refuse(
+                    "has lost commits that views have read",
+                    "Put back its voters' folders, restore a backup, or DROP MATERIALIZED VIEW each view that reads it. Its tables can't be dropped before that.");
+        } else if (doubt == Doubt.CONTRADICTED) {
+            refuse(
+                    "has lost commits that a gateway has seen",
+                    "Put back its voters' folders, restore a backup, or go on without those commits: freshet accept-loss "
+                            + env.self().source());
+        } else if (controller == Verdict.AWAITED) {
             refuse(
                     "waits for the controller",
                     "Most of its voters have restarted, and its replicas can't vouch that their disks forgot nothing.");

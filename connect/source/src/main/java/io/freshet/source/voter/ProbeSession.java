@@ -46,6 +46,7 @@ final class ProbeSession implements Link.Listener<ProbeProtocol.Request> {
     public void onMessage(ProbeProtocol.Request request) {
         switch (request) {
             case ProbeProtocol.Recall recall -> recall(recall.bookmark());
+            case ProbeProtocol.AcceptLoss _ -> continuity.acceptLoss(link::send);
             case ProbeProtocol.Hold _ when !continuity.isSure() -> {}
             case ProbeProtocol.Hold hold -> {
                 holds.put(hold.id(), acknowledgements.hold(hold.nanos()));

@@ -1,6 +1,8 @@
 package io.freshet.source.wire;
 
 import io.freshet.consensus.Bookmark;
+import io.freshet.core.SqlError;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.net.Protocol;
@@ -39,6 +41,11 @@ public final class ProbeProtocol {
     @Tag(6)
     public record Recall(@Nullable Bookmark bookmark) implements Request {}
 
+    /** An operator's order to go on without the commits that gateways have seen and the log lacks. */
+    @Tag(7)
+    @Since(7)
+    public record AcceptLoss() implements Request {}
+
     /** The catalog has this definition. */
     @Tag(20)
     public record Announce(TableDef table) implements Request {}
@@ -61,6 +68,16 @@ public final class ProbeProtocol {
     /** Only a primary that its quorum has confirmed says that its log does not continue. */
     @Tag(5)
     public record Recalled(@Nullable Bookmark bookmark, boolean continues) implements Reply {}
+
+    /**
+     * Answers {@link AcceptLoss}, once that is committed.
+     *
+     * @param wasAny whether the source had stopped for such commits
+     * @param refusal why it still takes no requests, if it doesn't
+     */
+    @Tag(6)
+    @Since(7)
+    public record LossAccepted(boolean wasAny, @Nullable SqlError refusal) implements Reply {}
 
     /** Nobody has told the source what became of the DDL that fenced this table. */
     @Tag(20)

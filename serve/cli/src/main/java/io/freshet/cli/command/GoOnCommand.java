@@ -4,8 +4,10 @@ import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.status.Admin;
 import io.freshet.consensus.client.GoOnWithout;
+import io.freshet.core.ClusterVersion;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
+import io.freshet.source.wire.ProbeProtocol.LossAccepted;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -48,6 +50,13 @@ final class GoOnCommand extends ClusterCommand {
                 admin.goOn(voter, new GoOnWithout(name, acceptLoss));
             }
             out().println(String.join(" and ", survivors) + " will go on without " + name + ".");
+            String source = lost.source();
+            if (acceptLoss && source != null && ClusterVersion.spoken() >= 7) {
+                // The gateways may know of what only the lost voter had.
+                AcceptLossCommand.send(admin, source)
+                        .filter(LossAccepted::wasAny)
+                        .ifPresent(answer -> out().println(AcceptLossCommand.describe(answer, source)));
+            }
         }
     }
 }

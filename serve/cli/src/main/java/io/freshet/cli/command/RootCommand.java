@@ -51,6 +51,7 @@ public final class RootCommand {
             CertificateCommand.class,
             ReplaceCommand.class,
             GoOnCommand.class,
+            AcceptLossCommand.class,
             BenchCommand.class,
             RelayCommand.class,
             RoutesCommand.class,

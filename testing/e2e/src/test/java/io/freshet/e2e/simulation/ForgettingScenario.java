@@ -4,14 +4,18 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.SimDisk;
 import io.freshet.sim.SimNode;
 import io.freshet.sim.Simulation;
+import io.freshet.source.client.LossAcceptance;
+import io.freshet.source.wire.ProbeProtocol.LossAccepted;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -46,6 +50,13 @@ abstract class ForgettingScenario {
         SqlClient.Answer answer = writer.run("INSERT INTO a.ids VALUES (100)");
         assertThat(answer.state()).isEqualTo("57P03");
         return answer.message();
+    }
+
+    LossAccepted acceptLoss() {
+        Env operator = sim.tool("operator-" + sim.elapsed().toNanos());
+        return sim.<Optional<LossAccepted>>await(
+                        done -> operator.execute(() -> LossAcceptance.send(operator, "a", done)))
+                .orElseThrow();
     }
 
     long commitOne() {

@@ -28,10 +28,10 @@ class ForgettingSimulationTest extends ForgettingScenario {
         List<SimNode> away = controllerIsAway ? nodes(sim.config().names(Role.CONTROLLER)) : List.of();
         away.forEach(SimNode::kill);
         putBack(source, old);
-        assertThat(refusalOfWrites()).contains(controllerIsAway ? "waits for the controller" : "has lost commits");
+        assertThat(refusalOfWrites()).contains(controllerIsAway ? "that a gateway has seen" : "that views have read");
         away.forEach(SimNode::restart);
         sim.runFor(ofSeconds(5));
-        assertThat(refusalOfWrites()).contains("has lost commits");
+        assertThat(refusalOfWrites()).contains("has lost commits that views have read");
 
         assertThat(sql.run("SELECT * FROM total")).isEqualTo("210");
         assertThat(waitingFor("total")).contains("has lost commits");
@@ -109,6 +109,8 @@ class ForgettingSimulationTest extends ForgettingScenario {
         source.forEach(SimNode::restart);
         controllers.forEach(SimNode::restart);
         sim.runFor(ofSeconds(3));
+        assertThat(refusalOfWrites()).contains("has lost commits");
+        acceptLoss();
 
         rows--;
         assertThat(commitOne()).isGreaterThan(lost);
@@ -127,6 +129,8 @@ class ForgettingSimulationTest extends ForgettingScenario {
         sql.catalog().views().stream()
                 .filter(view -> view.sources().contains("a"))
                 .forEach(view -> sql.run("DROP MATERIALIZED VIEW IF EXISTS " + view.name() + " CASCADE"));
+        assertThat(refusalOfWrites()).contains("accept-loss a");
+        acceptLoss();
         sql.run("CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM a.ids");
         assertThat(sql.run("SELECT * FROM total")).isEqualTo("55");
         rows = 10;

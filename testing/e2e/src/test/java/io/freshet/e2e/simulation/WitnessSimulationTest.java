@@ -1,11 +1,13 @@
 package io.freshet.e2e.simulation;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.SimDisk;
 import io.freshet.sim.SimNode;
+import io.freshet.source.wire.ProbeProtocol.LossAccepted;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -13,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A source whose voters restart while the controller is away. */
+/** A source whose voters restart, and what its replicas and the gateways say of its log. */
 class WitnessSimulationTest extends ForgettingScenario {
     @ParameterizedTest
     @ValueSource(ints = {2, 3})
@@ -53,7 +55,72 @@ class WitnessSimulationTest extends ForgettingScenario {
         assertThat(SqlClient.patient(sim, sql, "gateway-2")
                         .run("INSERT INTO a.ids VALUES (100)")
                         .message())
-                .contains("waits for the controller");
+                .contains(
+                        fate.equals("runs") || fate.endsWith("replicas")
+                                ? "has lost commits"
+                                : "waits for the controller");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1200})
+    void noReadMissesACommitThatOnlyAGatewayKnowsOfThoughTheControllerIsContent(int lateMillis) {
+        long lost = loseACommitThatNoMomentHad();
+        sim.node("gateway-1").pause();
+        sim.network().heal();
+        sim.runUntil(() -> source.stream().anyMatch(voter -> status(voter).leader()));
+        sim.after(ofMillis(lateMillis), sim.node("gateway-1")::resume);
+        assertThat(SqlClient.patient(sim, sql, "gateway-2").run("TABLE a.ids").message())
+                .contains("has lost commits that a gateway has seen");
+
+        // The verdict outlasts all that knew why.
+        nodes(sim.config().names(Role.GATEWAY)).forEach(SimNode::restart);
+        source.forEach(SimNode::restart);
+        sim.runFor(ofSeconds(3));
+        writer = client();
+        assertThat(refusalOfWrites()).contains("accept-loss a");
+
+        assertThat(acceptLoss()).isEqualTo(new LossAccepted(true, null));
+        assertThat(commitOne()).isGreaterThan(lost + 1);
+        insert(1);
+    }
+
+    @Test
+    void aGatewayThatComesLaterStillStopsTheSourceUntilTheLossIsAccepted() {
+        loseACommitThatNoMomentHad();
+        sim.node("gateway-1").pause();
+        sim.network().heal();
+        sim.runFor(ofSeconds(8));
+        assertThat(acceptLoss()).isEqualTo(new LossAccepted(false, null));
+        sim.node("gateway-1").resume();
+        assertThat(refusalOfWrites()).contains("has lost commits that a gateway has seen");
+
+        assertThat(acceptLoss().wasAny()).isTrue();
+        insert(1);
+        restartPrimary();
+        source.forEach(SimNode::restart);
+        insert(1);
+    }
+
+    @Test
+    void acceptingALossDoesNotOverruleTheViews() {
+        List<SimDisk.Copy> old = copies(source);
+        insert(1);
+        putBack(source, old);
+        sim.runFor(ofSeconds(3));
+
+        assertThat(acceptLoss().refusal().message()).contains("views have read");
+        assertThat(refusalOfWrites()).contains("views have read");
+    }
+
+    /** Gives its position. Only the first gateway has heard of it, and the source is left cut off. */
+    private long loseACommitThatNoMomentHad() {
+        sim.network().cut((from, to) -> from.matches("a-\\d") && !to.matches("a-\\d|gateway-1"));
+        sim.runFor(ofSeconds(1));
+        List<SimDisk.Copy> old = copies(source);
+        long lost = commitOne();
+        rows--;
+        putBack(source, old);
+        return lost;
     }
 
     @Test
@@ -65,6 +132,10 @@ class WitnessSimulationTest extends ForgettingScenario {
         List<SimDisk.Copy> old = copies(reverted);
         insert(10);
         nodes(sim.config().names(Role.CONTROLLER)).forEach(SimNode::kill);
+        // They would stop the source by themselves.
+        source.forEach(SimNode::kill);
+        nodes(sim.config().names(Role.GATEWAY)).forEach(SimNode::restart);
+        writer = client();
         putBack(reverted, old);
         sim.network().heal();
         assertThat(refusalOfWrites()).contains("waits for the controller");
@@ -73,6 +144,8 @@ class WitnessSimulationTest extends ForgettingScenario {
     @Test
     void noViewReadsOtherCommitsAtPositionsThatOnlyAMomentHad() {
         putBack(source, writeOnOldFoldersUntilTheSourceStops());
+        assertThat(refusalOfWrites()).contains("has lost commits that a gateway has seen");
+        acceptLoss();
         insert(1);
     }
 
