@@ -21,7 +21,9 @@
 
 **Cost.** While a gateway is paused or cut off, or its machine is silent, such a statement takes 5 s and fails, though it has been committed. That includes dropping or renaming a table or view that an ordinary role could use, so a `dbt run` with grants fails for as long. A cluster with only superusers is not affected. A gateway that has crashed now costs no wait, where it cost 5 s. The leader compares the catalogs at each change.
 
-**Left.** A firewall that answers for a live gateway with a refusal makes it look ended.
+**Later.** A firewall that answers for a live gateway with a refusal made it look ended, so `REVOKE` succeeded while that gateway honoured the right. The knock is gone, and only a gateway's own word or its drain counts.
+While a crashed gateway is down, such statements give `40003`, as they did for a dead machine. One that its agent restarts within the 5 s costs only time.
+A farewell at an orderly stop was not built. Nodes have no such stop, and it would have to be logged to outlast the controller's leader.
 
 ## A second try that succeeded
 

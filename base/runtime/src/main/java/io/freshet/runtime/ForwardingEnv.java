@@ -155,11 +155,6 @@ public abstract class ForwardingEnv implements Env {
             }
 
             @Override
-            public void ifEnded(String node, Runnable task) {
-                loop.network().ifEnded(node, task);
-            }
-
-            @Override
             public void takeTraffic(Traffic each) {
                 loop.network().takeTraffic(each);
             }

@@ -177,14 +177,6 @@ final class SimEnv implements Env, Network {
     }
 
     @Override
-    public void ifEnded(String node, Runnable task) {
-        checkThread();
-        if (process.simulation.network().refuses(process.node, process.simulation.locate(node, config()))) {
-            execute(task);
-        }
-    }
-
-    @Override
     public void takeTraffic(Traffic each) {
         links.forEach(link -> link.takeTraffic(each));
     }

@@ -133,11 +133,6 @@ public final class SimNetwork {
         return false;
     }
 
-    /** Whether the one's machine would tell the other that nothing listens there. */
-    boolean refuses(SimNode caller, SimNode called) {
-        return called.isPowered() && called.process() == null && !isCut(caller, called) && !isCut(called, caller);
-    }
-
     long drawDelayNanos() {
         return random.nextLong(shortestNanos, longestNanos + 1);
     }

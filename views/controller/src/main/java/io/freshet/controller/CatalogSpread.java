@@ -37,7 +37,10 @@ final class CatalogSpread {
     private final Env env;
     private final Map<Link<?>, Long> seen = new LinkedHashMap<>();
 
-    /** By gateway, the oldest version whose rights it may go by. One that has ended lets no role in until it has the latest. */
+    /**
+     * By gateway, the oldest version whose rights it may go by. After a restart it lets no role in until it has the latest. Only
+     * its own word counts: a firewall can make one that runs look just like one that has ended.
+     */
     private final Map<String, Long> enforced = new HashMap<>();
 
     /** By gateway, the version that it last said it has. */
@@ -79,7 +82,8 @@ final class CatalogSpread {
     void seen(Link<?> gateway, long version) {
         seen.put(gateway, version);
         reported.put(gateway.peer(), version);
-        onEnforced(gateway.peer(), version);
+        enforced.merge(gateway.peer(), version, Math::max);
+        release();
     }
 
     /** The gateways that have not said that they have this version. One that has ended may start again with its saved copy. */
@@ -147,23 +151,10 @@ final class CatalogSpread {
     }
 
     /** Waits for every gateway of the cluster, even one that has no link, and gives the names of those that it gave up on. */
-    void whenEnforced(long version, Consumer<List<String>> then) {
+    private void whenEnforced(long version, Consumer<List<String>> then) {
         Waiter waiter = new Waiter(() -> lacking(version).isEmpty(), () -> then.accept(lacking(version)));
         waiters.add(waiter);
         env.schedule(PATIENCE_FOR_RIGHTS.minus(PATIENCE), () -> finish(waiter));
-        release();
-        lookForEnded(waiter, version);
-    }
-
-    private void lookForEnded(Waiter waiter, long version) {
-        if (waiters.contains(waiter)) {
-            lacking(version).forEach(gateway -> env.network().ifEnded(gateway, () -> onEnforced(gateway, version)));
-            env.schedule(PATIENCE, () -> lookForEnded(waiter, version));
-        }
-    }
-
-    private void onEnforced(String gateway, long version) {
-        enforced.merge(gateway, version, Math::max);
         release();
     }
 

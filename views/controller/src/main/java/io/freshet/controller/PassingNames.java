@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lets readers have a name's new meaning once no gateway can show the old one. Showing that takes a gateway which lacks the change
  * and a shard which can't tell it so. It is enough, then, that all gateways have heard, or that all shards have. A table
- * is used without any shard, so a name that hides one waits for all gateways that are running.
+ * is used without any shard, so a name that hides one waits for all gateways.
  */
 final class PassingNames {
     private static final Duration PERIOD = Duration.ofMillis(2);
@@ -43,7 +43,6 @@ final class PassingNames {
     private final List<Waiter> waiters = new ArrayList<>();
     private @Nullable Timer ticker;
     private boolean isChanging;
-    private boolean isCallingRoll;
 
     PassingNames(Env env, ControllerState state, CatalogDesk desk, CatalogSpread gateways, StoreAdmin stores) {
         this.env = env;
@@ -84,11 +83,6 @@ final class PassingNames {
     }
 
     private void review() {
-        if (!hidingVersions.isEmpty() && !isCallingRoll) {
-            // This finds out which gateways have ended.
-            isCallingRoll = true;
-            gateways.whenEnforced(hidingVersions.last(), _ -> isCallingRoll = false);
-        }
         if (!isChanging
                 && ((!versions.isEmpty() && isHeard(versions.first()))
                         || (!hidingVersions.isEmpty()

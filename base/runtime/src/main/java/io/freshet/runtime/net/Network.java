@@ -11,12 +11,6 @@ public interface Network {
      */
     <Q, R> Link<Q> connect(String node, Protocol<Q, R> protocol, Link.Listener<R> listener);
 
-    /**
-     * Runs the task if the node's machine answers that nothing listens at its address, so that the node has ended. Silence shows
-     * nothing, since a node that is paused or cut off is silent too.
-     */
-    void ifEnded(String node, Runnable task);
-
     /** Tells what this loop's open links have carried since the last call. Of very many links, it takes some. */
     void takeTraffic(Traffic each);
 

@@ -10,10 +10,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
-import java.net.ConnectException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -64,28 +61,6 @@ final class NettyNetwork implements Network {
                 : bootstrap.connect(target.host(), target.port()).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
         adopt(link, opening.channel());
         return link;
-    }
-
-    @Override
-    public void ifEnded(String node, Runnable task) {
-        NodeSpec target = host.locate(node);
-        if (target == null || host.isCutFrom(node)) {
-            return;
-        }
-        var _ = new Bootstrap()
-                .group(env.eventLoop())
-                .channel(Sockets.clientChannel())
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) Handshake.TIMEOUT.toMillis())
-                .handler(new ChannelInboundHandlerAdapter())
-                .connect(target.host(), target.port())
-                .addListener(ChannelFutureListener.CLOSE)
-                .addListener(opening -> {
-                    // The same class stands for a timeout, and for a network that is down.
-                    if (opening.cause() instanceof ConnectException failure
-                            && String.valueOf(failure.getMessage()).contains("Connection refused")) {
-                        env.execute(task);
-                    }
-                });
     }
 
     @Override

@@ -93,7 +93,7 @@ public final class Enforcement {
                                 SqlState.STATEMENT_COMPLETION_UNKNOWN,
                                 "the transaction was committed, but " + String.join(", ", unreached)
                                         + " could not be reached, and may still go by the old rights or names",
-                                "They apply there once it reaches the controller. Stop it to be sure: after a restart it lets no role in until then.")
+                                "They apply there once it reaches the controller. Stop it to be sure: after a restart it lets no role in until then. If it will not come back, drain it.")
                         .toException());
     }
 }

@@ -299,7 +299,7 @@ class SmallGatewayTest {
                     "CREATE USER ana PASSWORD 'secret'",
                     "SELECT pg_sleep(1)");
             cluster.kill("gateway-2");
-            admin.run("DROP USER ana");
+            assertThat(admin.error("DROP USER ana")).isEqualTo("40003");
         }
         controllers.forEach(cluster::pause);
         try {

@@ -112,7 +112,7 @@ class StaleCatalogSimulationTest {
     }
 
     @Test
-    void aGatewayThatHasEndedIsNotWaitedForAndOneThatMayWakeIs() {
+    void aGatewayThatIsPausedOrRefusesConnectionsIsWaitedForUntilItIsBack() {
         Scenario scenario = new Scenario(1);
         scenario.loaded = false;
         Simulation sim = scenario.sim;
@@ -122,7 +122,10 @@ class StaleCatalogSimulationTest {
 
         sim.node("gateway-2").pause();
         assertThat(admin.run("REVOKE ALL ON a.t FROM leaver").state()).isEqualTo("40003");
+        // From afar, this is just like a firewall that refuses connections to one that runs.
         sim.node("gateway-2").kill();
+        assertThat(admin.run("REVOKE ALL ON a.t FROM leaver").state()).isEqualTo("40003");
+        sim.node("gateway-2").restart();
         Duration before = sim.elapsed();
         assertThat(admin.run("REVOKE ALL ON a.t FROM leaver").state()).isNull();
         assertThat(sim.elapsed().minus(before)).isLessThan(Duration.ofSeconds(2));
