@@ -10,4 +10,6 @@ Script: `wrong/migration-is-told-anothers-position`. Suspected by a model testin
 
 **Test.** `MigrationRecordsSimulationTest.aMigrationIsToldItsOwnPositionThoughOthersCommitMeanwhile`.
 
-**Left.** If the primary changes between the landing and that answer, or the table's next migration has committed by then, the position is still the head. It is never too early, so `freshet.min_frontier` works with it.
+**Later.** The primary answered for the table's last migration, so one that the next had overtaken still got the head: 7 of 240 did, with four sessions (`wrong/migration-beside-another-is-told-anothers-position`). The news now names the asker's own.
+
+**Left.** If the primary changes between the landing and that answer, the position is still the head. It is never too early, so `freshet.min_frontier` works with it.

@@ -125,9 +125,15 @@ public sealed interface Operation {
     /**
      * Announces a revision of a table that the catalog already has. Statements bound to earlier ones go on working, unless
      * they use a column that it has dropped, or insert rows without one that it requires. Its count is the position at which
-     * this primary has landed the rows of the table's last joint transaction, or 0.
+     * this primary has landed the rows of a joint transaction, or 0.
+     *
+     * @param joint that transaction's number, from cluster version 7 on. Null stands for the table's last
      */
-    record Alter(TableDef table) implements Operation {}
+    record Alter(TableDef table, @Nullable Long joint) implements Operation {
+        public Alter(TableDef table) {
+            this(table, null);
+        }
+    }
 
     /**
      * The outputs of the rows of a table for which {@code where} is true. A column is a place in the table's row.

@@ -78,7 +78,7 @@ final class StatementSlots {
             case Operation.Load load -> new WriterProtocol.LoadTemplate(load.table(), load.restored());
             case Operation.Unchanged(TableDef table, long since) -> new WriterProtocol.UnchangedTemplate(table, since);
             case Operation.Drop drop -> new WriterProtocol.DropTemplate(drop.table());
-            case Operation.Alter alter -> new WriterProtocol.AlterTemplate(alter.table());
+            case Operation.Alter alter -> new WriterProtocol.AlterTemplate(alter.table(), alter.joint());
             case Operation.Fence fence ->
                 new WriterProtocol.FenceTemplate(fence.table(), fence.unlessEmpty(), fence.joint());
         };

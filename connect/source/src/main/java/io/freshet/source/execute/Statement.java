@@ -118,7 +118,7 @@ public final class Statement {
                 case WriterProtocol.LoadTemplate load ->
                     new Compiled(inputs -> NewRows.ofLoad(inputs, load.restored()), null);
                 case WriterProtocol.DropTemplate _ -> new Compiled(Statement::truncate, null);
-                case WriterProtocol.AlterTemplate _ -> new Compiled(this::alter, null);
+                case WriterProtocol.AlterTemplate alter -> new Compiled(inputs -> alter(inputs, alter), null);
                 case WriterProtocol.FenceTemplate fence -> new Compiled(inputs -> fence(inputs, fence), null);
             };
         }
@@ -177,12 +177,10 @@ public final class Statement {
         return _ -> true;
     }
 
-    private Execution alter(Execution.Inputs inputs) {
-        inputs.output()
-                .addCount(inputs.work()
-                        .context()
-                        .recentWrites()
-                        .ofLanding(template.table().notes().joint()));
+    private static Execution alter(Execution.Inputs inputs, WriterProtocol.AlterTemplate alter) {
+        long joint =
+                Objects.requireNonNullElse(alter.joint(), alter.table().notes().joint());
+        inputs.output().addCount(inputs.work().context().recentWrites().ofLanding(joint));
         return _ -> true;
     }
 

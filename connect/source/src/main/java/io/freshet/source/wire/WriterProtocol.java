@@ -159,7 +159,8 @@ public final class WriterProtocol {
     public record DropTemplate(TableDef table) implements Template {}
 
     @Tag(5)
-    public record AlterTemplate(TableDef table) implements Template {}
+    public record AlterTemplate(
+            TableDef table, @Since(7) @Nullable Long joint) implements Template {}
 
     @Tag(6)
     public record FenceTemplate(

@@ -3,6 +3,7 @@ package io.freshet.gateway.transaction;
 import io.freshet.consensus.client.LeaderWriter;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.controller.client.CatalogWriter;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -448,10 +449,13 @@ public final class Definitions {
     }
 
     private CompletableFuture<Optional<Long>> release(Operation.Fence fence, TableDef table) {
-        boolean isLatest = Objects.equals(fence.joint(), table.notes().joint());
+        // The table may have gone on to another transaction's migration by now.
+        Long asked = ClusterVersion.spoken() >= 7 ? fence.joint() : null;
+        boolean isOwn =
+                asked != null || Objects.equals(fence.joint(), table.notes().joint());
         return cluster.writer(table.source())
-                .tellAndCount(new Operation.Alter(table))
-                .thenApply(told -> told.map(position -> isLatest ? position : 0));
+                .tellAndCount(new Operation.Alter(table, asked))
+                .thenApply(told -> told.map(position -> isOwn ? position : 0));
     }
 
     /** After the commit of a joint transaction, gives the position of its rows. If a failover has lost that, it gives a later one. */

@@ -230,6 +230,28 @@ class MigrationRecordsSimulationTest {
                 });
     }
 
+    @Test
+    void aMigrationIsToldItsOwnPositionThoughTheNextHasCommittedByThen() {
+        start(1);
+        succeed(one, "BEGIN; " + migration(1));
+        SourceWriter source = gateways.named("gateway-1").cluster().writer("a");
+        sim.runUntil(() -> source.unanswered() == 0);
+        List<SqlClient.Answer> answers = new ArrayList<>();
+        long version = gateways.catalog().version();
+        one.query("COMMIT", answers::add);
+        sim.runUntil(() -> gateways.catalog().version() > version);
+        sim.node("gateway-1").pause();
+        succeed(two, migration(2));
+        sim.node("gateway-1").resume();
+        sim.runUntil(() -> !answers.isEmpty());
+
+        assertThat(succeed(
+                        two,
+                        "SELECT new_row ->> 'name' FROM freshet.changes('a', %1$d - 1, %1$d) WHERE table_name = 'done'"
+                                .formatted(lastCommit())))
+                .isEqualTo("m1");
+    }
+
     private void keepInserting() {
         two.query("INSERT INTO a.busy DEFAULT VALUES", _ -> keepInserting());
     }
