@@ -31,6 +31,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [Generated codecs](generated-codecs.md)
 - [A replacement beside other changes](whole-transactions.md)
 - [One moment for a write and its query](one-moment-for-a-write.md)
+- [Serializable through views](serializable-views.md)
 - [Serial numbers as a row](serial-numbers.md)
 - [Advisory locks under limits](advisory-locks-under-limits.md)
 
