@@ -3,6 +3,7 @@ package io.freshet.dataflow;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
 import io.freshet.dataflow.batch.Scratch;
+import io.freshet.dataflow.batch.Sizes;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -23,7 +24,7 @@ final class Inbox {
     private static final int FIRST_EVICTED = -2;
 
     /** Smaller messages are joined, since a chunk costs much the same however few its rows. */
-    private static final int BUNDLE_BYTES = 1 << 16;
+    private static final int BUNDLE_BYTES = Sizes.of(1 << 16, 128);
 
     /** Takes rows that begin at {@code starts}, which it may overwrite. */
     @FunctionalInterface

@@ -1,6 +1,7 @@
 package io.freshet.dataflow;
 
 import io.freshet.dataflow.batch.PackedRows;
+import io.freshet.dataflow.batch.Sizes;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,12 +14,12 @@ import java.util.Queue;
  * its rows do. What doesn't fit in a message waits for the next pass.
  */
 final class Outbox {
-    private static final int MESSAGE_BYTES = 2 << 20;
+    private static final int MESSAGE_BYTES = Sizes.of(2 << 20, 128);
 
     /** What all of a stage's messages hold together. With many ranges, it also bounds what one of them receives. */
     private static final int STAGE_BYTES = 16 << 20;
 
-    private static final int DEAL_BYTES = 1 << 18;
+    private static final int DEAL_BYTES = Sizes.of(1 << 18, 32);
 
     /** A block for each range that has rows, and after them one for every range. */
     private record Deal(byte[] data, int[] starts, int[] ends) {

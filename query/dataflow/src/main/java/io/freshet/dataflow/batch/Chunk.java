@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Chunk(int size, long[] diffs, @Nullable Column[] columns) {
     /** The rows in a full chunk. One more is allowed, to keep a pair together. */
-    public static final int ROWS = 1024;
+    public static final int ROWS = Sizes.of(1024, 2);
 
     /** The length of an array that has room for any chunk. */
     public static final int CAPACITY = ROWS + 1;

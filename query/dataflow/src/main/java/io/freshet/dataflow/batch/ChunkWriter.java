@@ -38,7 +38,7 @@ public final class ChunkWriter {
         this.diffs = buffers.diffs;
     }
 
-    /** Starts a row, whose values the caller appends to the result. */
+    /** Starts a row, whose values the caller appends to the result. A full chunk is passed on first, so its readers run meanwhile. */
     public RowBuilder addRow(long diff) {
         if (size >= Chunk.ROWS && Chunk.isFull(size, diffs[size - 1])) {
             flush();
@@ -46,6 +46,13 @@ public final class ChunkWriter {
         starts[size] = bytes.length();
         diffs[size++] = diff;
         return bytes;
+    }
+
+    /** Flushes unless this many more rows can be added without that. */
+    public void makeRoom(int rows) {
+        if (size + rows > Chunk.ROWS) {
+            flush();
+        }
     }
 
     /** The place, in the coming chunk, of the row that was started last. */

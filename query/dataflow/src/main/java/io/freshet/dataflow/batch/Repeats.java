@@ -8,7 +8,7 @@ public final class Repeats {
     private static final int SLOTS = 1 << 10;
 
     /** Fewer rows than this rarely repay the work. */
-    private static final int LEAST_ROWS = 32;
+    private static final int LEAST_ROWS = Sizes.of(32, 2);
 
     /** The last row that had each hash. One from an earlier chunk is harmless, since rows are compared. */
     private final short[] lastRows = new short[SLOTS];

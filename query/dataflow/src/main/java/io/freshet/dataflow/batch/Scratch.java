@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  */
 public final class Scratch implements AutoCloseable {
     /** A buffer that long rows have made bigger than this is let go. */
-    static final int KEPT_BYTES = 1 << 18;
+    static final int KEPT_BYTES = Sizes.of(1 << 18, 64);
 
     private static final ThreadLocal<Stack> OF_THREAD = ThreadLocal.withInitial(Stack::new);
 

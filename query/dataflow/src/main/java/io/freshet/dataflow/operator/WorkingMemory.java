@@ -2,10 +2,11 @@ package io.freshet.dataflow.operator;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.dataflow.batch.Sizes;
 
 /** What an operator holds while it works on one partition. It counts as state, so the limits on that stop it in time. */
 public final class WorkingMemory implements AutoCloseable {
-    private static final int BYTES_BETWEEN_CHECKPOINTS = 1 << 20;
+    private static final int BYTES_BETWEEN_CHECKPOINTS = Sizes.of(1 << 20, 64);
 
     /** Keeps each buffer within what an array can hold. */
     private static final long MAX_BYTES = 2L << 30;

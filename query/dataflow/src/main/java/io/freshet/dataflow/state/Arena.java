@@ -2,6 +2,7 @@ package io.freshet.dataflow.state;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.dataflow.batch.Sizes;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.lang.invoke.MethodHandles;
@@ -21,7 +22,7 @@ final class Arena {
 
     private static final int UNIT = 8;
     /** Pages of 256 KiB, which the collector never treats as humongous. */
-    private static final int OFFSET_BITS = 15;
+    private static final int OFFSET_BITS = Sizes.of(15, 8);
 
     private static final int PAGE_BYTES = UNIT << OFFSET_BITS;
     private static final int MAX_PAGES = 1 << (Integer.SIZE - 1 - OFFSET_BITS);

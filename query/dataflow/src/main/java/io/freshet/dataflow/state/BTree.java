@@ -6,6 +6,7 @@ import static io.freshet.dataflow.state.TreePage.HIGH;
 import static io.freshet.dataflow.state.TreePage.LOW;
 
 import io.freshet.core.Check;
+import io.freshet.dataflow.batch.Sizes;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  * time. Their cache misses then overlap.
  */
 final class BTree implements RankedBag, Tape.Part {
-    private static final int BATCH = 32;
+    private static final int BATCH = Sizes.of(32, 4);
     /** Trees of fewer pages take each change at once. */
-    private static final int CACHED_PAGES = 64;
+    private static final int CACHED_PAGES = Sizes.of(64, 2);
 
     private final HeapStore store;
     private final Arena tails;

@@ -1,5 +1,6 @@
 package io.freshet.dataflow.state;
 
+import io.freshet.dataflow.batch.Sizes;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * another: the files that are searched most for their size get to keep pages, and keep the first that they read.
  */
 final class CachedFile {
-    static final int PAGE_BLOCKS = 32;
+    static final int PAGE_BLOCKS = Sizes.of(32, 2);
 
     private static final int MOST_PAGE_BYTES = 1 << 20;
 

@@ -2,13 +2,14 @@ package io.freshet.dataflow.state;
 
 import static io.freshet.dataflow.state.SortedFileWriter.COUNT_BITS;
 
+import io.freshet.dataflow.batch.Sizes;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import org.jspecify.annotations.Nullable;
 
 /** A place in a sorted file. A search reads one block, and a scan reads further ahead the longer it lasts. */
 final class FileCursor extends LayerCursor {
-    private static final int MOST_READ_AHEAD_BYTES = 64 << 10;
+    private static final int MOST_READ_AHEAD_BYTES = Sizes.of(64 << 10, 256);
 
     private final SortedFile file;
     private final BlockIndex index;

@@ -1,6 +1,7 @@
 package io.freshet.dataflow.state;
 
 import io.freshet.core.row.RowBuilder;
+import io.freshet.dataflow.batch.Sizes;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
@@ -9,7 +10,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  * keys in a pass, and a search of the bag costs several times one of these.
  */
 final class FoundRows {
-    private static final long MOST_BYTES = 1 << 20;
+    private static final long MOST_BYTES = Sizes.of(1 << 20, 2048);
     private static final int LONGEST_ROW = 256;
 
     /** Its entries are this and a record. So they are neither an index's own, nor the small negative ones of its searches. */

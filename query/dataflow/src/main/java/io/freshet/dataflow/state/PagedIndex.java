@@ -4,6 +4,7 @@ import static io.freshet.dataflow.state.StateStore.NONE;
 
 import io.freshet.core.Hashing;
 import io.freshet.core.row.RowBuilder;
+import io.freshet.dataflow.batch.Sizes;
 import io.freshet.dataflow.state.RowIndex.KeyChange;
 
 /**
@@ -27,7 +28,7 @@ final class PagedIndex implements RowIndex, Tape.Part {
     private static final int UNHASHED = PREVIOUS;
 
     private static final int HASHED = -1;
-    private static final int MOST_UNHASHED = 4000;
+    private static final int MOST_UNHASHED = Sizes.of(4000, 3);
     private static final int LONG_ROW = 64;
     private static final int BIG_KEY_ROWS = 32;
     private static final int KEYS_DRAINED_TOGETHER = 32;

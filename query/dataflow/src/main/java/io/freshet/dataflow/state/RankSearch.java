@@ -1,5 +1,6 @@
 package io.freshet.dataflow.state;
 
+import io.freshet.dataflow.batch.Sizes;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -8,7 +9,7 @@ import java.util.function.ToLongFunction;
 /** Finds the string at a place in a bag of layers, which can count what lies before a string but can't do the reverse. */
 final class RankSearch {
     /** Passing so many entries costs about as much as halving the distance once more. */
-    private static final int WALKING_DISTANCE = 64;
+    private static final int WALKING_DISTANCE = Sizes.of(64, 2);
 
     private RankSearch() {}
 

@@ -1,6 +1,7 @@
 package io.freshet.dataflow.state;
 
 import io.freshet.core.Hashing;
+import io.freshet.dataflow.batch.Sizes;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -18,7 +19,7 @@ final class RowLog {
     private static final int SORTED_BYTES = 5;
 
     /** This keeps records within their bits. */
-    private static final long MOST_BYTES = 120 << 20;
+    private static final long MOST_BYTES = Sizes.of(120 << 20, 2048);
 
     private static final int LONGEST_ROW = 1024;
     private static final int LENGTH_BITS = 12;

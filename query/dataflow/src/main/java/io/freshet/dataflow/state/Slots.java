@@ -1,6 +1,7 @@
 package io.freshet.dataflow.state;
 
 import io.freshet.core.Bytes;
+import io.freshet.dataflow.batch.Sizes;
 import java.util.Arrays;
 
 /**
@@ -12,7 +13,7 @@ final class Slots {
     /** A table smaller than this is in the cache after a few searches. */
     private static final int CACHED_CAPACITY = 1 << 8;
     /** A table this small isn't worth shrinking. */
-    private static final int KEPT_CAPACITY = 1 << 14;
+    private static final int KEPT_CAPACITY = Sizes.of(1 << 14, 16);
 
     /** It is odd, so it reaches every slot. */
     private static final int STRIDE = 0x9E3779B1;

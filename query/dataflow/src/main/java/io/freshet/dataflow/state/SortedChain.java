@@ -1,5 +1,6 @@
 package io.freshet.dataflow.state;
 
+import io.freshet.dataflow.batch.Sizes;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
@@ -11,7 +12,7 @@ final class SortedChain {
     static final int HEADER = 4;
     static final int STRING = 8;
 
-    private static final int MOST_INSERTED = 16;
+    private static final int MOST_INSERTED = Sizes.of(16, 2);
 
     private final Arena arena;
     private int[] records = new int[MOST_INSERTED];

@@ -2,6 +2,7 @@ package io.freshet.dataflow.state;
 
 import io.freshet.core.Bytes;
 import io.freshet.core.storage.ScratchFile;
+import io.freshet.dataflow.batch.Sizes;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -16,7 +17,7 @@ final class SortedFileWriter {
     static final int MINUS_ONE = 1;
     static final int OTHER = 2;
 
-    private static final int BUFFER_BYTES = 64 << 10;
+    private static final int BUFFER_BYTES = Sizes.of(64 << 10, 128);
     private static final int MOST_OVERHEAD = 20 + SortedFile.CHECKSUM_BYTES;
 
     private final ScratchFile file;

@@ -1,5 +1,6 @@
 package io.freshet.dataflow.state;
 
+import io.freshet.dataflow.batch.Sizes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -15,7 +16,7 @@ final class Spiller {
     private static final int MARGIN_SHARE = 8;
 
     private static final int LEAST_SPILLED_SHARE = 256;
-    private static final int CALLS_BETWEEN_REVIEWS = 256;
+    private static final int CALLS_BETWEEN_REVIEWS = Sizes.of(256, 8);
 
     /** A fill sets aside no index that is smaller than this share of a big one. */
     private static final int LEAST_SET_ASIDE_SHARE = 32;
@@ -36,7 +37,7 @@ final class Spiller {
     /** A bag with so many files waits for its merges. */
     private static final int MOST_FILES = 32;
 
-    private static final int LEAST_BLOCK_BYTES = 512;
+    private static final int LEAST_BLOCK_BYTES = Sizes.of(512, 48);
     private static final int MOST_BLOCK_BYTES = 32 << 10;
 
     /** A structure that can move its rows into a bag. */

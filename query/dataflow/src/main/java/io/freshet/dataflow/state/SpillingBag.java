@@ -1,6 +1,7 @@
 package io.freshet.dataflow.state;
 
 import io.freshet.core.Check;
+import io.freshet.dataflow.batch.Sizes;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,10 +15,10 @@ import org.jspecify.annotations.Nullable;
  * {@link BagKind#HASHED} is read only by a {@link KeySearch}.
  */
 final class SpillingBag implements RankedBag, Tape.Part {
-    private static final int CALLS_BETWEEN_LOOKS = 1024;
+    private static final int CALLS_BETWEEN_LOOKS = Sizes.of(1024, 4);
 
     /** Less than this isn't worth a file and a thread. */
-    private static final int LEAST_WASTE = 10_000;
+    private static final int LEAST_WASTE = Sizes.of(10_000, 4);
 
     private final HeapStore store;
     private final Spiller spiller;

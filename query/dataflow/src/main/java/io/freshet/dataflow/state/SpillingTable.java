@@ -5,6 +5,7 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
+import io.freshet.dataflow.batch.Sizes;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * back, and retracts that row, so the entries that are in use gather in memory again.
  */
 final class SpillingTable extends PagedTable implements Spiller.Hashed {
-    private static final int CALLS_BETWEEN_LOOKS = 256;
+    private static final int CALLS_BETWEEN_LOOKS = Sizes.of(256, 2);
     private static final int TIMES_USUAL_LIMIT = 4;
 
     private final HeapStore memory;

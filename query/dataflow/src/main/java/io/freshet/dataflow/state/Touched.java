@@ -4,6 +4,7 @@ import io.freshet.core.Check;
 import io.freshet.core.Hashing;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
+import io.freshet.dataflow.batch.Sizes;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
@@ -12,7 +13,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
  */
 public final class Touched {
     private static final int KEPT_CAPACITY = 1 << 14;
-    private static final int FETCHED_TOGETHER = 64;
+    private static final int FETCHED_TOGETHER = Sizes.of(64, 2);
 
     private final KeyedTable table;
     private final int slot;

@@ -1,5 +1,6 @@
 package io.freshet.dataflow.state;
 
+import io.freshet.dataflow.batch.Sizes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * In a ranked tree, its count is the sum of that child's.
  */
 final class TreePage {
-    static final int CAPACITY = 32;
+    static final int CAPACITY = Sizes.of(32, 8);
     static final int HEAD_BYTES = 2 * Long.BYTES;
     static final int WORDS = 4;
     static final int BYTES = CAPACITY * WORDS * Long.BYTES + 64;

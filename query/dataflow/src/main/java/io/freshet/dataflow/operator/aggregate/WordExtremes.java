@@ -3,6 +3,7 @@ package io.freshet.dataflow.operator.aggregate;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.row.Vector;
+import io.freshet.dataflow.batch.Sizes;
 import io.freshet.dataflow.graph.Fold;
 import io.freshet.dataflow.operator.TreeKeys;
 import io.freshet.dataflow.state.KeyedTable;
@@ -22,7 +23,7 @@ import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 final class WordExtremes implements Accumulator {
     static final int WORDS = 4;
 
-    private static final int MOST_UNSORTED = 1000;
+    private static final int MOST_UNSORTED = Sizes.of(1000, 3);
 
     /** In place of the list and its length, for a group whose values are in the tree. */
     private static final long SORTED = -1;

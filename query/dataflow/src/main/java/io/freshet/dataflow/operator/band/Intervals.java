@@ -1,6 +1,7 @@
 package io.freshet.dataflow.operator.band;
 
 import io.freshet.core.row.RowFormat;
+import io.freshet.dataflow.batch.Sizes;
 import io.freshet.dataflow.operator.TreeKeys;
 import io.freshet.dataflow.state.SortedBag;
 import io.freshet.dataflow.state.StateStore;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Intervals {
     /** {@link Segments} are made once there have been so many searches without a change, and a few for each bound. */
-    private static final int LEAST_SEARCHES = 64;
+    private static final int LEAST_SEARCHES = Sizes.of(64, 2);
 
     private static final int SEARCHES_A_BOUND = 2;
 

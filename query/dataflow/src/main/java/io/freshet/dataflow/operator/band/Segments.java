@@ -1,5 +1,6 @@
 package io.freshet.dataflow.operator.band;
 
+import io.freshet.dataflow.batch.Sizes;
 import io.freshet.dataflow.state.StateStore;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * segment lie in the same intervals. A bound or a point is a join key and then a sort key.
  */
 final class Segments {
-    private static final long MOST_BYTES = 4 << 20;
+    private static final long MOST_BYTES = Sizes.of(4 << 20, 1024);
 
     /** What an array and a reference to it take, about. */
     private static final int OVERHEAD_BYTES = 48;

@@ -18,7 +18,7 @@ final class BagFixpoint extends FixpointOperator {
     }
 
     @Override
-    public void accept(Chunk changes) {
+    void arrive(Chunk changes) {
         try (Scratch scratch = Scratch.take()) {
             PackedRows rows = packing.pack(changes, scratch);
             for (int row = 0; row < changes.size(); row++) {

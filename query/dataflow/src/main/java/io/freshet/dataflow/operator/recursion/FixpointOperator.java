@@ -1,5 +1,7 @@
 package io.freshet.dataflow.operator.recursion;
 
+import io.freshet.core.Check;
+import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.ChunkWriter;
 import io.freshet.dataflow.batch.Layout;
 import io.freshet.dataflow.graph.Op;
@@ -14,8 +16,14 @@ import java.util.List;
 /**
  * Takes the rows of a recursion's base and step, and gives its result, which the step reads too. What it gives in one
  * round comes back for a later one, so the flush goes through the rounds until nothing is left to do.
+ *
+ * <p>No other operator is called while it is giving a chunk. So that this one is never met half updated, it gives chunks only
+ * between two rows of its agenda.
  */
 public abstract sealed class FixpointOperator extends HoldingOperator permits BagFixpoint, SetFixpoint {
+    /** One that is taken back, and one in its place. */
+    private static final int MOST_ROWS_SETTLED = 2;
+
     /** The number of columns before the round. */
     final int width;
     /** Takes rows followed by their rounds. */
@@ -26,6 +34,7 @@ public abstract sealed class FixpointOperator extends HoldingOperator permits Ba
     private final SortedBag.Cursor next;
     private final ByteArrayList task = new ByteArrayList();
     private final ByteArrayList scheduled = new ByteArrayList();
+    private boolean settling;
 
     FixpointOperator(Op.Fixpoint fixpoint, Workspace workspace) {
         this.width = fixpoint.types().size() - 1;
@@ -44,6 +53,12 @@ public abstract sealed class FixpointOperator extends HoldingOperator permits Ba
     }
 
     @Override
+    public final void accept(Chunk changes) {
+        Check.that(!settling, "a recursion's rows came back while it was settling one");
+        arrive(changes);
+    }
+
+    @Override
     public final void flush() {
         while (next.seek(TreeKeys.start(task, 0))) {
             int round = next.prefix();
@@ -51,7 +66,10 @@ public abstract sealed class FixpointOperator extends HoldingOperator permits Ba
                 long count = next.count();
                 next.copyKey(task);
                 agenda.add(task, -count);
+                settling = true;
                 settle(round, task.elements(), Integer.BYTES, task.size() - Integer.BYTES, count);
+                settling = false;
+                output.makeRoom(MOST_ROWS_SETTLED);
             }
             output.flush();
             holding.forEach(operator -> operator.unlessStopped(operator::flush));
@@ -64,6 +82,12 @@ public abstract sealed class FixpointOperator extends HoldingOperator permits Ba
         agenda.add(scheduled, count);
     }
 
-    /** Deals with a scheduled row, once all changes to this round and those before have arrived. */
+    /** Notes rows of the base or the step, and schedules them. */
+    abstract void arrive(Chunk changes);
+
+    /**
+     * Deals with a scheduled row, once all changes to this round and those before have arrived. It may add {@link
+     * #MOST_ROWS_SETTLED} rows to the output.
+     */
     abstract void settle(int round, byte[] row, int offset, int length, long count);
 }

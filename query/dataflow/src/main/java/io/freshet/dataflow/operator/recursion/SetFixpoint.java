@@ -38,9 +38,6 @@ final class SetFixpoint extends FixpointOperator {
     private final SortedBag.Cursor cursor;
     private final ByteArrayList key = new ByteArrayList();
 
-    /** What is given while a fact is held can come back to {@link #accept} at once. */
-    private boolean settling;
-
     SetFixpoint(Op.Fixpoint fixpoint, Workspace workspace) {
         super(fixpoint, workspace);
         IntStream canonical = IntStream.rangeClosed(width + 1, 2 * width);
@@ -53,12 +50,10 @@ final class SetFixpoint extends FixpointOperator {
     }
 
     @Override
-    public void accept(Chunk changes) {
+    void arrive(Chunk changes) {
         try (Scratch scratch = Scratch.take()) {
             PackedRows rows = packing.pack(changes, scratch);
-            if (!settling) {
-                facts.makeRoom();
-            }
+            facts.makeRoom();
             for (int row = 0; row < changes.size(); row++) {
                 int round = (int) changes.vector(width).word(row);
                 int start = rows.start(row);
@@ -75,12 +70,6 @@ final class SetFixpoint extends FixpointOperator {
     @Override
     void settle(int round, byte[] row, int offset, int length, long count) {
         facts.makeRoom();
-        settling = true;
-        settleFact(round, row, offset, length);
-        settling = false;
-    }
-
-    private void settleFact(int round, byte[] row, int offset, int length) {
         int fact = facts.find(row, offset, length, (int) Hashing.hash(row, offset, length));
         if (fact == NONE) {
             return;
