@@ -28,5 +28,8 @@ still differs in subtotals if only the primary key lets the query use `b`.
 **Later.** The last two are fixed, from cluster version 6: keys are matched without their subqueries' guards, and a column that only the primary key allows
 is the key that simplifies to it. Lines of `inlining.sql` hold both.
 
-**Open.** `sql/rare-forms-are-judged-otherwise.sql` shows forms that are left, and two that the developer found later: an expression of a constant key over no rows,
-and a view whose literal names a missing relation. No fix was tried.
+**Constant keys.** Under `ROLLUP (abs(1))`, PostgreSQL takes each `abs(1)` for the key, and reads it from one of the group's rows. Over no rows that is NULL, and so is `abs(1) + 1`.
+Here the constant had been folded away before keys were matched. `ConstantKeys` now keeps it apart, wherever it is written as a key is, in a query that has an empty set.
+Binding each result a second time for the case of no rows was rejected, since binding registers windows and subqueries. Lines of `answers.sql` hold it.
+
+**Open.** `sql/rare-forms-are-judged-otherwise.sql` shows the forms that are still accepted or refused otherwise. None gives a wrong value.

@@ -14,4 +14,5 @@ A tester who had not written the code found these, by sending the same statement
 `postgres-settings.txt` now has the names from a PostgreSQL 18 server's `pg_settings`, and six that the view hides. They give `0A000`. `SettingsTest` failed without that. It costs a list that is read at the first such error.
 
 The list was first a part of `postgres-catalog.txt`. A test compares that file with a live server, and a minor release may add a setting, so it got its own.
-`current_setting(name, true)` still gives null for these names, which agrees with `pg_settings` here. Clients use that form to ask whether a server has a setting, and an error would stop them.
+`current_setting(name, true)` at first gave null for these names, since clients use that form to ask whether a server has a setting. But PostgreSQL 18 never gives null for them, so it now gives `0A000` too.
+Answering with PostgreSQL's defaults was rejected: `wal_level` or `shared_buffers` would describe a server that isn't there.

@@ -14,10 +14,12 @@ import io.freshet.expr.value.Ascii;
 import io.freshet.expr.value.Spellings;
 import io.freshet.expr.value.Times;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,9 @@ final class Coercion {
 
     /** Makes a cast to {@code regclass} or its like, or gives null if there is no catalog to look in. */
     BiFunction<Expr, SqlType, @Nullable Expr> toObjectName = (_, _) -> null;
+
+    /** What becomes of some literals of no type if they are read as text. */
+    final IdentityHashMap<Expr, UnaryOperator<Expr>> asText = new IdentityHashMap<>(0);
 
     Runnable onClock = () -> {};
     Runnable onRelativeTime = () -> {};
@@ -117,6 +122,9 @@ final class Coercion {
         }
         SqlType type = conventions.complete(target, List.of(operand));
         Expr typed = operand.type().kind() == TypeKind.UNKNOWN ? giveType(operand, type) : operand;
+        if (type.kind() == TypeKind.TEXT) {
+            typed = asText.getOrDefault(operand, UnaryOperator.identity()).apply(typed);
+        }
         if (typed.type().equals(type)) {
             return typed;
         }

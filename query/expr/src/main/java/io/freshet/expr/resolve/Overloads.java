@@ -19,7 +19,12 @@ import java.util.stream.IntStream;
 /** Chooses among overloads by the steps of "Type Conversion" in PostgreSQL's manual. */
 final class Overloads {
     /** The chosen overload, with its polymorphic places filled in. */
-    record Choice(List<SqlType> parameters, SqlType result) {}
+    record Choice(List<SqlType> parameters, SqlType result, Signature signature) {
+        /** Whether this place takes a value of any type, so that PostgreSQL gives a literal there none. */
+        boolean takesAny(int place) {
+            return signature.parameter(place) == TypePattern.Family.ANY;
+        }
+    }
 
     private static final char POLYMORPHIC = 'P';
     private static final char STRING = 'S';
@@ -185,7 +190,7 @@ final class Overloads {
         List<SqlType> parameters = IntStream.range(0, arguments.size())
                 .mapToObj(i -> instantiate(signature.parameter(i), element, arguments.get(i)))
                 .toList();
-        return new Choice(parameters, instantiate(signature.result(), element, SqlType.UNKNOWN));
+        return new Choice(parameters, instantiate(signature.result(), element, SqlType.UNKNOWN), signature);
     }
 
     private static SqlType instantiate(TypePattern pattern, SqlType element, SqlType given) {

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -76,6 +77,11 @@ public final class Resolver {
     /** From here on this makes the casts to {@code regclass} and its like, unless it gives null. */
     public void findNamesBy(BiFunction<Expr, SqlType, @Nullable Expr> cast) {
         coercion.toObjectName = cast;
+    }
+
+    /** Has this very literal, which has no type yet, changed if it comes to be text as it would in PostgreSQL. */
+    public void whenReadAsText(Expr literal, UnaryOperator<Expr> change) {
+        coercion.asText.put(literal, change);
     }
 
     /** From here on these hear of each use of the clock, and of each literal such as 'today', whether or not that is fixed. */
@@ -416,6 +422,9 @@ public final class Resolver {
         }
         Exactness.checkTypes(name, arguments);
         Overloads.Choice choice = Overloads.choose(written, Builtins.signatures(name), types(arguments));
+        IntStream.range(0, arguments.size())
+                .filter(choice::takesAny)
+                .forEach(place -> coercion.asText.remove(arguments.get(place)));
         List<Expr> operands = Exactness.checked(name, coercion.arguments(arguments, choice.parameters()));
         return coercion.inZone(Encodings.guard(
                 conventions.encoding(),

@@ -44,6 +44,9 @@ final class ExpressionBinder {
     /** NOT, AND and OR keep the shape that they were written in, so that their parts can match a GROUP BY. */
     Expr bind(Expression expression) {
         Expr bound = translate(expression);
+        if (context.mayGroup(scope)) {
+            bound = scope.level().constantKeys.keep(expression, bound, context);
+        }
         scope.level().unwritten.note(expression, bound);
         return bound;
     }

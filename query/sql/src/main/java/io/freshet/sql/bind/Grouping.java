@@ -8,6 +8,7 @@ import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeKind;
 import io.freshet.expr.aggregate.AggregateKind;
 import io.freshet.plan.AggregateCall;
 import io.freshet.sql.rel.ColumnIds;
@@ -126,8 +127,19 @@ final class Grouping {
     List<Field> rewriteResults(List<Field> fields) {
         Set<Expr> seen = new HashSet<>();
         return Lists.map(
-                fields,
+                Lists.map(fields, this::typedIfKey),
                 field -> field.with(seen.add(field.value()) ? rewriteWhole(field.value()) : rewrite(field.value())));
+    }
+
+    /** A result that is a bare string is text by the time that PostgreSQL looks for keys. */
+    private Field typedIfKey(Field field) {
+        if (sets.size() == 1
+                || !(field.value() instanceof Expr.Literal)
+                || field.value().type().kind() != TypeKind.UNKNOWN) {
+            return field;
+        }
+        Expr text = context.resolver.settle(field.value());
+        return asKey.apply(text).equals(text) ? field : field.with(text);
     }
 
     /** PostgreSQL sorts by the first of the keys that simplify alike, whichever is written. That one only breaks ties here. */
@@ -224,7 +236,7 @@ final class Grouping {
                 }
             }
         }
-        if (!asKey.apply(plain).equals(plain) && !Exprs.columns(plain).isEmpty()) {
+        if (!asKey.apply(plain).equals(plain) && !(plain instanceof Expr.Literal)) {
             return constantKey(Simplified.of(plain));
         }
         if (marked instanceof Column column) {

@@ -34,6 +34,7 @@ final class Level {
     int aggregateCalls;
 
     final Unwritten unwritten = new Unwritten();
+    final ConstantKeys constantKeys = new ConstantKeys();
 
     /** Whether the condition of a FULL JOIN is being bound, where no subquery may come to depend on both sides. */
     boolean inFullJoin;

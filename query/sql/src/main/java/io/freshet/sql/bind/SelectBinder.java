@@ -65,6 +65,10 @@ final class SelectBinder {
             throw new SqlException(SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
         }
         level.windows.define(select.windows());
+        Query.GroupBy groupBy = select.groupBy();
+        if (groupBy != null) {
+            level.constantKeys.expect(groupBy, select.items());
+        }
         ExpressionBinder expressions = new ExpressionBinder(context, scope);
         int resultCalls = context.settings.count();
         OutputList outputs = new OutputList(context, scope, expressions.fields(select.items()));
@@ -75,7 +79,6 @@ final class SelectBinder {
         int laterCalls = context.settings.count();
         rel = context.subqueries.filter(rel, where);
         Expr having = expressions.condition(select.having(), Clause.HAVING);
-        Query.GroupBy groupBy = select.groupBy();
         if (groupBy != null) {
             level.within(Clause.GROUP_BY, () -> outputs.separateKeys(groupBy, select.items()));
         }

@@ -91,7 +91,7 @@ final class WindowBinder {
         if (call.options().filter() != null) {
             throw SqlException.unsupported("FILTER for a window function that is not an aggregate");
         }
-        return switch (name) {
+        Expr result = switch (name) {
             case "percent_rank" -> percentRank(window);
             case "cume_dist" -> ratio(add(window, new WindowCall.Aggregated(COUNT, UP_TO_PEERS)), size(window));
             case "ntile" -> tile(window, constant(name, arguments.getFirst()));
@@ -102,6 +102,11 @@ final class WindowBinder {
                 pick(window, arguments.getFirst(), positive(name, constant(name, arguments.get(1))), frame);
             default -> rank(window, Ranking.valueOf(name.toUpperCase(Locale.ROOT)));
         };
+        int countAt = name.equals("ntile") ? 0 : 1;
+        // Even a constant can be NULL, as one of the ConstantKeys.
+        return countAt < arguments.size() && arguments.get(countAt) instanceof Expr.Coalesce count
+                ? Conditions.choose(new Expr.IsNull(count), Exprs.nullOf(result.type()), result, result.type())
+                : result;
     }
 
     private Expr rank(Window window, Ranking ranking) {

@@ -126,6 +126,11 @@ public final class Settings implements AutoCloseable {
                 .or(() -> Optional.ofNullable(current.getOrDefault(key(name), defined.get(key(name)))));
     }
 
+    /** Whether PostgreSQL would have a value for it, even if this has none. */
+    public boolean exists(String name) {
+        return find(name).isPresent() || PostgresCatalog.hasSetting(key(name));
+    }
+
     public String get(String name) {
         return find(name).orElseThrow(() -> unknown(name));
     }

@@ -195,8 +195,8 @@ public final class SystemFunctions {
     }
 
     private static @Nullable String setting(Caller caller, Datum name, boolean missingOk) {
-        return missingOk
-                ? caller.settings().find(name.text()).orElse(null)
+        return missingOk && !caller.settings().exists(name.text())
+                ? null
                 : caller.settings().get(name.text());
     }
 

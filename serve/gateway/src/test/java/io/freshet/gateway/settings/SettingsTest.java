@@ -101,6 +101,12 @@ class SettingsTest {
     }
 
     @Test
+    void aSettingThatOnlyPostgresHasIsNotMissing() {
+        assertThat(List.of("WAL_LEVEL", "TimeZone")).allMatch(settings::exists);
+        assertThat(List.of("app.never", "wal_leve")).noneMatch(settings::exists);
+    }
+
+    @Test
     void aRerunDoesNotSeeTheNamesOfItsFirstTry() {
         Runnable restart = settings.rewind();
         settings.set("app.tried", "7", false);

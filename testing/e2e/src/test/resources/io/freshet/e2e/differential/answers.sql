@@ -240,3 +240,27 @@ SELECT t::oid FROM unnest(ARRAY['0o17']) t
 SELECT t::float4 FROM unnest(ARRAY['0x1p200']) t
 SELECT circle(point(1, 2))
 SELECT date(true)
+
+-- A constant key is NULL over no rows, wherever it is written
+SELECT abs(1) a, abs(1) + 1 b, abs(1) IS NULL c, coalesce(abs(1), 5) d, abs(-1) e FROM generate_series(1, 0) s(i) GROUP BY ROLLUP (abs(1))
+SELECT 1 a, 1 b, 1 + 1 c, 1 + count(*) d, sum(1) e, 2 f, 1::bigint g, 3 - 2 h, (SELECT 1) j, sum(1) OVER () k FROM generate_series(1, 0) s(i) GROUP BY ROLLUP (a)
+SELECT 'x' a, 'x' b, 'x' || 'y' c, 'x'::text d, 'x'::varchar e, coalesce(max(i)::text, 'x') f, string_agg('y', 'x') g FROM generate_series(1, 0) s(i) GROUP BY ROLLUP (1)
+SELECT 'x'::text a, upper('x') b, concat('x', 1) c, json_build_object('x', count(*))::text d, format('%s', 'x') e FROM generate_series(1, 0) s(i) GROUP BY ROLLUP (1)
+SELECT true a, NOT true b, count(*) FILTER (WHERE true) c, CASE WHEN true THEN 'y' ELSE 'n' END d FROM generate_series(1, 0) s(i) GROUP BY GROUPING SETS (a, i, ())
+SELECT 2 a, 1 + 1 b, 1 + 1 + 1 c FROM generate_series(1, 0) s(i) GROUP BY ROLLUP (1 + 1)
+SELECT abs(1) + 1 b, grouping(abs(1)) FROM generate_series(1, 0) s(i) GROUP BY CUBE (abs(1))
+SELECT 1 a, i + 1 b, 1 + 1 c, (i + 1) * 2 d FROM generate_series(1, 0) s(i) GROUP BY ROLLUP (1, 2)
+SELECT current_date + 1 > current_date b FROM generate_series(1, 0) s(i) GROUP BY ROLLUP (current_date)
+SELECT 1 a, count(*) FROM generate_series(1, 0) s(i) GROUP BY ROLLUP (a) HAVING count(*) < 1
+SELECT 1 a, count(*) FROM generate_series(1, 0) s(i) GROUP BY ROLLUP (a) HAVING count(*) >= 1 - 1
+SELECT s.*, 2 a, 2 * 3 b FROM generate_series(1, 0) s(i) GROUP BY ROLLUP (1, 2)
+SELECT 1 a, count(*) OVER (ROWS 1 PRECEDING), ntile(1) OVER () FROM generate_series(1, 0) s(i) GROUP BY ROLLUP (a)
+SELECT abs(1) a, abs(1) + 1 b, abs(1) IS NULL c, coalesce(abs(1), 5) d, abs(-1) e FROM generate_series(1, 2) s(i) GROUP BY ROLLUP (abs(1)) ORDER BY 1, 2
+SELECT 1 a, 1 b, 1 + 1 c, 1 + count(*) d, sum(1) e, 2 f, 1::bigint g, 3 - 2 h, (SELECT 1) j, sum(1) OVER () k FROM generate_series(1, 2) s(i) GROUP BY ROLLUP (a) ORDER BY 1, 2
+SELECT 'x' a, 'x' b, 'x' || 'y' c, 'x'::text d, 'x'::varchar e, coalesce(max(i)::text, 'x') f, string_agg('y', 'x') g FROM generate_series(1, 2) s(i) GROUP BY ROLLUP (1) ORDER BY 1, 2
+SELECT 'x'::text a, upper('x') b, concat('x', 1) c, json_build_object('x', count(*))::text d, format('%s', 'x') e FROM generate_series(1, 2) s(i) GROUP BY ROLLUP (1) ORDER BY 1, 2
+SELECT true a, NOT true b, count(*) FILTER (WHERE true) c, CASE WHEN true THEN 'y' ELSE 'n' END d FROM generate_series(1, 2) s(i) GROUP BY GROUPING SETS (a, i, ()) ORDER BY 1, 2, count(*), min(i)
+SELECT 1 a, i + 1 b, 1 + 1 c, (i + 1) * 2 d FROM generate_series(1, 2) s(i) GROUP BY ROLLUP (1, 2) ORDER BY 1, 2
+SELECT current_date + 1 > current_date b FROM generate_series(1, 2) s(i) GROUP BY ROLLUP (current_date)
+SELECT 1 a, count(*) FROM generate_series(1, 2) s(i) GROUP BY ROLLUP (a) HAVING count(*) < 1 ORDER BY 1, 2
+SELECT 1 a, count(*) FROM generate_series(1, 2) s(i) GROUP BY ROLLUP (a) HAVING count(*) >= 1 - 1 ORDER BY 1, 2
