@@ -13,7 +13,7 @@ That rewriting knew some operators and some limits, and left all others as they 
 | Below a limit | |
 | --- | --- |
 | Another limit, an offset, a materialized `WITH`, a rank, `WITH TIES` | Each row waits for the first undecided row up to itself. It is a candidate while the least number that it can get is within the limit. |
-| A recursion | It pauses at a row that waits. |
+| A recursion | It pauses at a row that waits. A session's lock is [refused there](bugs/advisory-lock-in-a-recursion-is-taken-once.md). |
 | A join | A left row that can't be joined yet goes around it. A subquery is computed only for rows that are decided. |
 | `VALUES`, a set function, `GROUP BY`, `UNION ALL` | The calls pass up. |
 | A total, another window that sorts or reads all its peers, an uncorrelated `IN`, a join's side of one row, groups that the calls decide | All calls are made, as in PostgreSQL's plans that hash or sort. With an index, PostgreSQL may make fewer. |

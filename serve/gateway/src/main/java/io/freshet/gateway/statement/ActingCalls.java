@@ -79,6 +79,10 @@ final class ActingCalls {
     /** Numbers the rows that give a call equal arguments, where it matters how often that is made. A recursion can't be numbered. */
     private Plan counted(Plan node) {
         if (node instanceof Plan.Recursive) {
+            if (!partsOf(node, Demands::isCounted).isEmpty()) {
+                throw SqlException.unsupported(
+                        "a session's advisory lock in a recursive query, rather than on its result,");
+            }
             return node;
         }
         Plan plan = node.mapInputs(this::counted);

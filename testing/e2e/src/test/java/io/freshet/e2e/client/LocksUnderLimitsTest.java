@@ -22,6 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LocksUnderLimitsTest {
     private static final int JOBS = 12;
     private static final String SORTED = "(SELECT id FROM orders.queued ORDER BY id OFFSET 0)";
+    private static final String HELD =
+            "SELECT objid FROM pg_locks WHERE classid = 4200 AND pid = pg_backend_pid() ORDER BY 1";
     private static final String WALK = """
             WITH RECURSIVE walk AS (
               SELECT id, try(id) AS got FROM (SELECT id FROM orders.queued ORDER BY id LIMIT 1) head
@@ -92,18 +94,30 @@ class LocksUnderLimitsTest {
 
         Claimed claim(String query) throws SQLException {
             worker.run("SELECT pg_advisory_unlock_all()");
-            try (PreparedStatement statement = worker.jdbc().prepareStatement(spelled(query))) {
+            if (!query.contains("RECURSIVE")) {
+                return new Claimed(run(spelled(query)), givenBack());
+            }
+            // A recursion may take only a transaction's locks.
+            worker.run("BEGIN");
+            try {
+                return new Claimed(run(spelled(query).replace("_lock(", "_xact_lock(")), worker.rows(HELD));
+            } finally {
+                worker.run("ROLLBACK");
+            }
+        }
+
+        private List<String> run(String query) throws SQLException {
+            try (PreparedStatement statement = worker.jdbc().prepareStatement(query)) {
                 for (int i = 1; i <= query.chars().filter(c -> c == '?').count(); i++) {
                     statement.setInt(i, 2);
                 }
-                return new Claimed(Client.rows(statement.executeQuery()), givenBack());
+                return Client.rows(statement.executeQuery());
             }
         }
 
         private List<String> givenBack() throws SQLException {
             List<String> keys = new ArrayList<>();
-            String held = "SELECT objid FROM pg_locks WHERE classid = 4200 AND pid = pg_backend_pid() ORDER BY 1";
-            for (String key : worker.rows(held)) {
+            for (String key : worker.rows(HELD)) {
                 while (worker.value("SELECT pg_advisory_unlock(4200, " + key + ")")
                         .equals("t")) {
                     keys.add(key);
@@ -178,6 +192,17 @@ class LocksUnderLimitsTest {
     void aLockThatCannotFollowItsLimitIsRefused(String form) {
         assertThat(ours.worker.error(spelled(form.replace("@", "SELECT id FROM orders.queued WHERE try(id)"))))
                 .isEqualTo("0A000");
+    }
+
+    @Test
+    void aSessionsLockIsTakenOnARecursionsResultAndNotInIt() throws SQLException {
+        assertThat(ours.worker.error(spelled(WALK.formatted("id IS NOT NULL")))).isEqualTo("0A000");
+        String outside = spelled(WALK.formatted("id IS NOT NULL").replace("try(id)", "true") + " AND try(id) LIMIT 1");
+        for (Queue queue : List.of(ours, theirs)) {
+            queue.worker.run("SELECT pg_advisory_unlock_all()");
+            assertThat(new Claimed(queue.run(outside), queue.givenBack()))
+                    .isEqualTo(new Claimed(List.of("2"), List.of("2")));
+        }
     }
 
     @Test
