@@ -25,7 +25,19 @@ public final class Codec<T> {
     }
 
     public byte[] encode(T value) {
-        return Output.encode(shape, value);
+        return Output.encode(shape, value, Integer.MAX_VALUE);
+    }
+
+    /**
+     * The length of the encoded value, or some greater number than the limit. It gives up soon after that, since a value that shares one long
+     * string many times is far bigger encoded than in memory.
+     */
+    public long lengthUpTo(T value, int mostBytes) {
+        try {
+            return Output.encode(shape, value, mostBytes).length;
+        } catch (Output.TooLong _) {
+            return mostBytes + 1L;
+        }
     }
 
     /** Reads exactly one value, or throws {@link CodecException}. */

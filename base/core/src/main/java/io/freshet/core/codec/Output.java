@@ -17,14 +17,25 @@ final class Output {
     private byte[] data = ByteArrays.EMPTY_ARRAY;
     private int length;
     private boolean inUse;
+    private int mostBytes;
+
+    /** Ends an encoding that has outgrown what its caller would take. */
+    static final class TooLong extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        TooLong() {
+            super("an encoded value is too long");
+        }
+    }
 
     private Output() {}
 
     /** Encodes in the thread's own buffer, since growing a new one makes three times the result in garbage. */
-    static byte[] encode(Shape shape, Object value) {
+    static byte[] encode(Shape shape, Object value, int mostBytes) {
         Output own = OF_THREAD.get();
         Output out = own.inUse ? new Output() : own;
         out.inUse = true;
+        out.mostBytes = mostBytes;
         try {
             shape.write(value, out);
             return Arrays.copyOf(out.data, out.length);
@@ -71,6 +82,9 @@ final class Output {
     void writeBytes(byte[] bytes) {
         writeUnsigned(bytes.length);
         if (bytes.length > data.length - length) {
+            if (bytes.length > mostBytes - length) {
+                throw new TooLong();
+            }
             data = ByteArrays.grow(data, Math.addExact(length, bytes.length + TAIL_ROOM), length);
         }
         System.arraycopy(bytes, 0, data, length, bytes.length);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.freshet.core.Frontier;
 import io.freshet.core.Versions;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +75,15 @@ class CodecTest {
         Codec<Shade> shades = Codec.of(Shade.class);
         assertThat(shades.decode(shades.encode(Shade.SPOKEN))).isEqualTo(Shade.SPOKEN);
         assertThatThrownBy(() -> shades.encode(Shade.UNSPOKEN)).hasMessageContaining("UNSPOKEN can't be written");
+    }
+
+    @Example
+    void measuresAValueThatNoArrayCouldHold() {
+        Codec<Afters> codec = Codec.of(Afters.class);
+        Afters shared = new Afters(Collections.nCopies(10_000, new After(1, "x".repeat(1 << 20))));
+        assertThat(codec.lengthUpTo(shared, 5 << 20)).isGreaterThan(5 << 20);
+        Afters few = new Afters(shared.all().subList(0, 4));
+        assertThat(codec.lengthUpTo(few, 5 << 20)).isEqualTo(codec.encode(few).length);
     }
 
     @Example

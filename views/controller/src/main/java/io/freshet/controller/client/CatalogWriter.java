@@ -70,7 +70,7 @@ public final class CatalogWriter {
     private static boolean isTooBig(List<CatalogChange> changes) {
         long bytes = 0;
         for (int i = 0; i < changes.size() && bytes <= CatalogWrites.MAX_CHANGE_BYTES; i++) {
-            bytes += CHANGES.encode(changes.get(i)).length;
+            bytes += CHANGES.lengthUpTo(changes.get(i), CatalogWrites.MAX_CHANGE_BYTES);
         }
         return bytes > CatalogWrites.MAX_CHANGE_BYTES;
     }
