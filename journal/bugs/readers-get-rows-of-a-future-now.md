@@ -17,4 +17,6 @@ would refuse for good, and a view that was made again just after the time had be
 
 **Tests.** `ClockSimulationTest`, which expected the wrong row and now expects the refusal, also through restarts. Both scripts accept that refusal, and still fail on a wrong row.
 
+**Later.** [Views now come back by themselves](../clocks-that-come-back.md), and both scripts require that.
+
 **Left.** The voters read each other's clocks once a second, so such rows are shown for up to about 2 s after the clocks are put right.

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param seq its place in the log, from 1. A view's version is the {@code seq} of the moment that it reflects. A view
  *     steps only through the moments that serve its sources, so its versions have gaps.
- * @param timeMicros microseconds since 1970. It goes back only while no view reads it.
+ * @param timeMicros microseconds since 1970. From version 7 it follows clocks that are set far back, and is then behind its position in the frontier.
  * @param tickMicros when it was taken, on the controller's monotonic clock. Only lag is measured with it.
  * @param frontier the positions
  * @param namesVersion the last version of the catalog before it in which a name came to stand for other rows; null if none has
@@ -21,6 +21,11 @@ public record Moment(
         @Nullable Long namesVersion) {
     public Moment(long seq, long timeMicros, long tickMicros, Frontier frontier) {
         this(seq, timeMicros, tickMicros, frontier, null);
+    }
+
+    /** What {@code now()} is in views, if the frontier has a time. A moment that was logged late has an earlier one there. */
+    public long nowMicros() {
+        return Math.min(timeMicros, frontier.position(Frontier.TIME));
     }
 
     /** Whether names mean the same at this moment as in a catalog of this version. */

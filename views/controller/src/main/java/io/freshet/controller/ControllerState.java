@@ -289,7 +289,7 @@ final class ControllerState {
         Frontier frontier = withoutDropped(add.frontier());
         if (add.bookmarks() != null) {
             witness.sources().putAll(add.bookmarks());
-            if (moments.isSetBack(add.timeMicros(), add.tickMicros()) && !isTimeRead()) {
+            if (moments.isSetBack(frontier, add.timeMicros(), add.tickMicros()) && !isTimeRead()) {
                 return moments.startTimeAgain(frontier, add.timeMicros(), add.tickMicros());
             }
         }

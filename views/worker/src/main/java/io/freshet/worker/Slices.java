@@ -299,7 +299,7 @@ final class Slices {
 
     private static RangeDataflow fed(Slice slice, Moment step) {
         if (step.frontier().has(Frontier.TIME)) {
-            slice.dataflow.setTime(step.frontier().position(Frontier.TIME));
+            slice.dataflow.setTime(step.nowMicros());
         }
         feed(slice);
         slice.stage = 0;

@@ -198,7 +198,7 @@ final class ViewIntake implements MapOwner {
             if (update == null) {
                 return;
             }
-            env.controller().refuseFutureTime(view, update.moment());
+            env.controller().refuseFutureUpdate(view, update.moment());
         } catch (SqlException e) {
             onFailure(e);
             return;

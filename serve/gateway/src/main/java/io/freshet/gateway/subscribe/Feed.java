@@ -331,7 +331,7 @@ public final class Feed implements AutoCloseable {
 
     private void checkTime(@Nullable Moment shown) {
         if (shown != null) {
-            cluster.controller().refuseFutureTime(view, shown);
+            cluster.controller().refuseFutureUpdate(view, shown);
         }
     }
 

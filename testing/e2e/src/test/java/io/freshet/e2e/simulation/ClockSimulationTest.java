@@ -149,10 +149,65 @@ class ClockSimulationTest {
     }
 
     @Test
+    void viewsComeBackFromTheFutureByThemselves() {
+        throwTimeADayAhead();
+        long before = listedTime();
+        assertReadsAreRefused();
+        sim.runFor(ofSeconds(6));
+        assertNowIsRight();
+        assertThat(time()).isGreaterThan(before);
+
+        for (List<SimNode> nodes : List.of(voters, everyNode)) {
+            before = time();
+            nodes.forEach(SimNode::restart);
+            sim.runFor(ofSeconds(5));
+            assertNowIsRight();
+            assertThat(time()).isGreaterThan(before);
+        }
+    }
+
+    @Test
+    void aSubscriberResumesThroughTheFuture() {
+        restartVoters(SimNode::losePower, everyNode, ofDays(1));
+        String frontier = sql.run("SELECT * FROM overdue; SHOW freshet.frontier");
+        sql.run("INSERT INTO a.loads VALUES (now() - interval '1 hour')");
+        leap(everyNode, ofDays(-1), ofSeconds(9));
+
+        SqlClient subscriber = client();
+        assertThat(subscriber
+                        .run("BEGIN; DECLARE c CURSOR FOR SUBSCRIBE overdue AFTER '" + frontier + "'")
+                        .state())
+                .isNull();
+        for (int fetch = 0; fetch < 3; fetch++) {
+            assertThat(subscriber.run("FETCH 2 FROM c").state()).isNull();
+        }
+    }
+
+    @Test
+    void theFrontiersTimeIsNowAgainOnceTheClocksReachIt() {
+        leap(everyNode, ofSeconds(-45), ofSeconds(9));
+        assertNowIsRight();
+        assertThat(time()).isGreaterThan(trueTime());
+        sim.runFor(ofSeconds(45));
+        assertNowIsRight();
+        assertTimeIsRight();
+    }
+
+    @Test
+    void clocksThatWereWronglySetBackAreFollowedForwardAtOnce() {
+        leap(everyNode, ofDays(-1), ofSeconds(9));
+        assertNowIsRight();
+        leap(everyNode, ofDays(1), ofSeconds(3));
+        assertThat(trueTime() - now()).isBetween(0L, 15_000_000L);
+        sim.runFor(ofSeconds(35));
+        assertTimeIsRight();
+    }
+
+    @Test
     void timeThatStartedOnAWildClockIsSetRightOnceNoViewReadsIt() {
         throwTimeADayAhead();
         assertReadsAreRefused();
-        assertThat(waitingFor("overdue")).contains("drop every view that uses now()");
+        assertThat(waitingFor("overdue")).contains("set back");
 
         assertThat(client().run("DROP MATERIALIZED VIEW overdue").state()).isNull();
         assertThat(client().run(OVERDUE).state()).isNull();
@@ -169,7 +224,7 @@ class ClockSimulationTest {
         sql.run("CREATE OR REPLACE MATERIALIZED VIEW overdue AS SELECT count(*) FROM a.loads");
         sim.runFor(ofSeconds(35));
         sql.run(OVERDUE.replace("CREATE", "CREATE OR REPLACE"));
-        assertReadsAreRefused();
+        assertThat(overdue()).isEqualTo("0");
 
         assertThat(listedTime()).isGreaterThan(before);
     }
@@ -195,11 +250,11 @@ class ClockSimulationTest {
         throwTimeADayAhead();
         (ofEveryNode ? everyNode : voters).forEach(SimNode::restart);
 
-        for (Duration end = sim.elapsed().plusSeconds(5); sim.elapsed().compareTo(end) < 0; ) {
+        for (Duration end = sim.elapsed().plusSeconds(15); sim.elapsed().compareTo(end) < 0; ) {
             sim.runFor(Duration.ofMillis(40));
-            assertThat(client().run("SELECT * FROM overdue").state()).isNotNull();
+            assertThat(client().run("SELECT * FROM overdue").value()).isNotEqualTo("1");
         }
-        assertReadsAreRefused();
+        assertThat(overdue()).isEqualTo("0");
     }
 
     @Test
@@ -221,7 +276,7 @@ class ClockSimulationTest {
                 SUBSCRIBE)) {
             SqlClient.Answer answer = client().run(read);
             assertThat(answer.state()).as(read).isEqualTo("55000");
-            assertThat(answer.message()).contains("drop every view that uses now()");
+            assertThat(answer.message()).contains("the clocks have been set back");
         }
     }
 
@@ -254,6 +309,20 @@ class ClockSimulationTest {
         long time = time();
         assertThat(trueTime() - time).isBetween(0L, 500_000L);
         assertThat(waitingFor("overdue")).isNull();
+    }
+
+    private void assertNowIsRight() {
+        assertThat(overdue()).isEqualTo("0");
+        long now = now();
+        assertThat(trueTime() - now).isBetween(0L, 500_000L);
+        assertThat(waitingFor("overdue")).isNull();
+    }
+
+    /** It is made only when needed, since time may start again only while no view reads it. */
+    private long now() {
+        sql.run(
+                "CREATE MATERIALIZED VIEW IF NOT EXISTS clock AS SELECT (extract(epoch FROM now()) * 1e6)::bigint AS micros");
+        return Long.parseLong(sql.run("TABLE clock"));
     }
 
     private String overdue() {

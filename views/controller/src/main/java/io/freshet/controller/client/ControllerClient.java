@@ -299,6 +299,11 @@ public final class ControllerClient {
         futureTime.refuse(view, shown);
     }
 
+    /** The same for one of a series of updates. */
+    public void refuseFutureUpdate(ViewDef view, Moment shown) {
+        futureTime.refuseInStream(view, shown);
+    }
+
     /** Each source's furthest position in the log of moments, as of a tenth of a second ago. */
     public Frontier heads() {
         return heads;

@@ -1,6 +1,7 @@
 package io.freshet.controller.client;
 
 import io.freshet.controller.protocol.Watch;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
@@ -12,12 +13,14 @@ import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
-/** Keeps readers from rows whose now() is yet to come. A view's time never goes back, so wrong clocks can leave it there. */
+/** Keeps readers from rows whose now() is yet to come. Wrong clocks leave it there until a while after they are put right. */
 final class FutureTime {
     private final Env env;
 
     /** The time of day, or nothing while views have it. A node that has had no word on that has only its own clock. */
     private volatile Supplier<OptionalLong> present;
+
+    private volatile boolean wentBack;
 
     FutureTime(Env env) {
         this.env = env;
@@ -28,10 +31,21 @@ final class FutureTime {
         switch (check) {
             case Watch.TimeCheck.Unsure _ -> {}
             case Watch.TimeCheck.NotAhead _ -> present = OptionalLong::empty;
-            case Watch.TimeCheck.Ahead(long clocksMicros) -> {
-                long offset = clocksMicros - env.nanoTime() / 1000;
-                present = () -> OptionalLong.of(offset + env.nanoTime() / 1000);
-            }
+            case Watch.TimeCheck.Ahead(long clocksMicros) -> follow(clocksMicros, false);
+            case Watch.TimeCheck.WentBack(long clocksMicros) -> follow(clocksMicros, true);
+        }
+    }
+
+    private void follow(long clocksMicros, boolean timeWentBack) {
+        long offset = clocksMicros - env.nanoTime() / 1000;
+        wentBack = timeWentBack;
+        present = () -> OptionalLong.of(offset + env.nanoTime() / 1000);
+    }
+
+    /** Once time has gone back, a stream that resumes must get through the future to reach the steps that undo it. */
+    void refuseInStream(ViewDef view, Moment shown) {
+        if (!wentBack) {
+            refuse(view, shown);
         }
     }
 
@@ -44,7 +58,9 @@ final class FutureTime {
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "view \"" + view.name() + "\" can't be read, because its now() is at " + text(shown.timeMicros())
                             + " and the clocks have been set back to " + text(now.getAsLong())
-                            + ". Wait until they reach it, or drop every view that uses now() and create them again");
+                            + (ClusterVersion.spoken() >= 7
+                                    ? ". It will be right within about half a minute"
+                                    : ". Wait until they reach it, or raise the cluster's version"));
         }
     }
 

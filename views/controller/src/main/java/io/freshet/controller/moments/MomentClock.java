@@ -1,6 +1,7 @@
 package io.freshet.controller.moments;
 
 import io.freshet.controller.protocol.Watch;
+import io.freshet.core.ClusterVersion;
 import java.time.Instant;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
@@ -8,9 +9,11 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The time that moments are given. A view's time never goes back, and a wild clock looks like one that has been put right. So
- * time keeps the pace of the monotonic clock, and follows a leap of the voters' clocks only as far as most machines' clocks
- * bear it out, and only once it has lasted. While no view reads it, it may also be set back.
+ * The time that moments are given. A wild clock looks like one that has been put right. So time keeps the pace of the monotonic
+ * clock, and follows a leap of the voters' clocks only as far as most machines' clocks bear it out, and only once it has lasted.
+ *
+ * <p>A view's frontier never goes back. So if the time must while views read it, its <em>position</em> in frontiers stays ahead,
+ * and goes on slowly until the time has reached it. Otherwise the two are the same.
  */
 public final class MomentClock {
     static final long LEAP_MICROS = Watch.TimeCheck.TOLERANCE_MICROS;
@@ -20,6 +23,12 @@ public final class MomentClock {
 
     /** To believe a wild clock costs as long as its leap is big, so each hour of a leap is doubted for 10 s. */
     private static final int LEAP_PER_DOUBT = 360;
+
+    /** Time that is no further ahead than this waits for the clocks, and doesn't go back. */
+    private static final long MOST_AWAITED_MICROS = 30_000_000;
+
+    /** Readers are refused while a leap back is doubted, and it can be undone at once, so this is short. */
+    private static final long DOUBT_BACK_MICROS = 5_000_000;
 
     private static final int SLOWEST_PACE = 10;
     private static final String WAY_OUT = " To set it at once, drop every view that uses now() and create them again";
@@ -31,7 +40,9 @@ public final class MomentClock {
     private final BooleanSupplier isRead;
     private final Doubt doubt = new Doubt(this::doubtMicros);
     private final Doubt doubtAmongHeard = new Doubt(this::doubtAmongHeardMicros);
+    private final Doubt doubtBack = new Doubt(_ -> DOUBT_BACK_MICROS);
     private long timeMicros;
+    private long positionMicros;
     private long readAtTick;
     private long sleptMicros;
 
@@ -63,6 +74,7 @@ public final class MomentClock {
         this.log = log;
         this.isRead = isRead;
         this.timeMicros = log.timeMicros();
+        this.positionMicros = Math.max(timeMicros, log.timePosition());
         this.readAtTick = log.latestTickMicros();
         this.sleptMicros = clocks.sleptMicros();
         this.isSet = log.lastSeq() > 0;
@@ -79,9 +91,22 @@ public final class MomentClock {
         if (aheadMicros.isEmpty()) {
             return new Watch.TimeCheck.Unsure();
         }
-        return aheadMicros.getAsLong() > LEAP_MICROS
-                ? new Watch.TimeCheck.Ahead(timeMicros - aheadMicros.getAsLong() + tickMicros() - readAtTick)
+        long clocksMicros = timeMicros - aheadMicros.getAsLong() + tickMicros() - readAtTick;
+        if (aheadMicros.getAsLong() > LEAP_MICROS) {
+            return new Watch.TimeCheck.Ahead(clocksMicros);
+        }
+        return hasGoneBack() && ClusterVersion.spoken() >= 7
+                ? new Watch.TimeCheck.WentBack(clocksMicros)
                 : new Watch.TimeCheck.NotAhead();
+    }
+
+    /** What stands for the last reading in a frontier. */
+    long positionMicros() {
+        return positionMicros;
+    }
+
+    private boolean hasGoneBack() {
+        return positionMicros > timeMicros;
     }
 
     /** The monotonic clock that moments are stamped with. */
@@ -104,6 +129,7 @@ public final class MomentClock {
                 return first;
             }
             timeMicros = first.getAsLong();
+            positionMicros = timeMicros;
             elapsed = 0;
             isSet = true;
         }
@@ -138,7 +164,9 @@ public final class MomentClock {
         }
         return gapMicros < 0
                 ? Watch.CLOCKS + ", which have been set back" + time
-                        + ", and goes on at a tenth of its pace until they reach it." + WAY_OUT
+                        + (-gapMicros > MOST_AWAITED_MICROS && ClusterVersion.spoken() >= 7
+                                ? ", and follows once that has lasted " + DOUBT_BACK_MICROS / 1_000_000 + " s"
+                                : ", and goes on at a tenth of its pace until they reach it." + WAY_OUT)
                 : Watch.CLOCKS + ", which have leapt forward" + time + ", and follows once the leap has lasted "
                         + doubtMicros(gapMicros) / 1_000_000 + " s." + WAY_OUT;
     }
@@ -154,16 +182,32 @@ public final class MomentClock {
         long leap = target - expected;
         isDisputed = Math.abs(leap) <= LEAP_MICROS;
         long lasting = doubt.lastingPartOf(leap, readAtTick);
+        long slowest = Math.min(elapsed, LEAP_MICROS) / SLOWEST_PACE;
+        // The clocks that set the time back may have been the wrong ones, so nothing doubts a return to where it was.
         long next = leap > LEAP_MICROS
-                ? expected + lasting
-                : Math.clamp(target, timeMicros + Math.min(elapsed, LEAP_MICROS) / SLOWEST_PACE, expected + elapsed);
-        // The log is further if a view was created just before the time would have been set back.
-        timeMicros = Math.max(next, log.timeMicros());
-        if (timeMicros - target > LEAP_MICROS && !isRead.getAsBoolean()) {
-            timeMicros = target;
-        }
+                ? Math.clamp(positionMicros, expected + lasting, target)
+                : Math.clamp(target, timeMicros + slowest, expected + elapsed);
+        moveTo(next, target, slowest);
         aheadMicros =
                 borneOut.isEmpty() && wall < expected ? OptionalLong.empty() : OptionalLong.of(timeMicros - target);
+    }
+
+    /** Takes the time on to {@code next}, or back to the target. */
+    private void moveTo(long next, long target, long slowest) {
+        boolean wasBack = hasGoneBack();
+        // The log is further if a view was created just before the time would have been set back.
+        timeMicros = wasBack ? next : Math.max(next, log.timeMicros());
+        long ahead = timeMicros - target;
+        boolean mustGoBack = ahead > MOST_AWAITED_MICROS && machines.isWellWitnessed() && ClusterVersion.spoken() >= 7;
+        boolean goesBack = doubtBack.lastingPartOf(mustGoBack ? ahead : 0, readAtTick) > 0;
+        boolean startsAgain = ahead > LEAP_MICROS && !isRead.getAsBoolean();
+        if (goesBack || startsAgain) {
+            timeMicros = target;
+        }
+        // No position may stand for two times.
+        positionMicros = wasBack || (goesBack && !startsAgain)
+                ? Math.max(timeMicros, positionMicros + Math.max(1, slowest))
+                : timeMicros;
     }
 
     /** How much of this gap is the machine's sleep, during which the monotonic clock stands still. */

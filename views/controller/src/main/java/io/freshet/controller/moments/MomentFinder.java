@@ -340,10 +340,12 @@ public final class MomentFinder {
         long startedAt = tickMicros.getAsLong();
         Attempt.Listener listener = new Attempt.Listener() {
             private OptionalLong time = OptionalLong.empty();
+            private long position;
 
             @Override
             public void onInstant() {
                 time = clock.read();
+                position = clock.positionMicros();
             }
 
             @Override
@@ -352,8 +354,7 @@ public final class MomentFinder {
                         && time.isPresent()
                         && !clock.isBefore(time.getAsLong())
                         && isWorthLogging(frontier, startedAt)) {
-                    long micros = time.getAsLong();
-                    proposer.propose(frontier.join(Frontier.of(Frontier.TIME, micros)), micros, startedAt);
+                    proposer.propose(frontier.join(Frontier.of(Frontier.TIME, position)), time.getAsLong(), startedAt);
                 }
             }
 

@@ -59,14 +59,23 @@ public final class MomentLog {
         namesVersion = version;
     }
 
-    /** Adds a real moment. Its time is raised, if need be, so that time never goes back. */
+    /** Adds a real moment. Its time is raised, if need be, so that it goes back only behind its frontier's. */
     public Moment append(Frontier frontier, long timeMicros, long tickMicros) {
-        return add(frontier, Math.max(timeMicros, timeMicros()), tickMicros);
+        return add(
+                frontier,
+                hasGoneBack(frontier, timeMicros) ? timeMicros : Math.max(timeMicros, timeMicros()),
+                tickMicros);
     }
 
-    /** Whether a moment that is not merely late has a time far behind the log's. */
-    public boolean isSetBack(long timeMicros, long tickMicros) {
-        return timeMicros() - timeMicros > MomentClock.LEAP_MICROS && tickMicros >= latestTickMicros();
+    private static boolean hasGoneBack(Frontier frontier, long timeMicros) {
+        return frontier.has(Frontier.TIME) && frontier.position(Frontier.TIME) > timeMicros;
+    }
+
+    /** Whether a moment that is not merely late has a time far behind the log's, in its frontier too. */
+    public boolean isSetBack(Frontier frontier, long timeMicros, long tickMicros) {
+        return !hasGoneBack(frontier, timeMicros)
+                && timeMicros() - timeMicros > MomentClock.LEAP_MICROS
+                && tickMicros >= latestTickMicros();
     }
 
     /** Adds a real moment, from which time starts again. No view may have read the time before it. */
@@ -122,6 +131,11 @@ public final class MomentLog {
     /** The time of the last entry, or 0 before the first. */
     long timeMicros() {
         return entries.isEmpty() ? 0 : entries.getLast().timeMicros();
+    }
+
+    /** The furthest position of time in any entry, or 0. */
+    long timePosition() {
+        return heads.has(Frontier.TIME) ? heads.position(Frontier.TIME) : 0;
     }
 
     /** The seq of the last entry, or 0 before the first. */

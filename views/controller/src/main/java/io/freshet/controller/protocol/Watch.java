@@ -3,6 +3,7 @@ package io.freshet.controller.protocol;
 import io.freshet.consensus.Bookmark;
 import io.freshet.core.Frontier;
 import io.freshet.core.codec.Codec;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.CatalogDelta;
 import io.freshet.runtime.config.Membership;
@@ -79,6 +80,11 @@ public final class Watch {
         /** The voters' clocks and most machines' show this time or an earlier one. */
         @Tag(3)
         record Ahead(long clocksMicros) implements TimeCheck {}
+
+        /** It has gone back to the clocks, which show this. Only views that have yet to get there are ahead. */
+        @Tag(4)
+        @Since(7)
+        record WentBack(long clocksMicros) implements TimeCheck {}
     }
 
     /** Every group, with those that speak for a view after those that don't. Sent when any of it changes. */

@@ -187,7 +187,7 @@ class MomentClockTest {
 
     private void append(long time, long tick) {
         Frontier frontier = Frontier.of(Frontier.TIME, time);
-        if (log.isSetBack(time, tick) && !isRead) {
+        if (log.isSetBack(frontier, time, tick) && !isRead) {
             log.startTimeAgain(frontier, time, tick);
         } else {
             log.append(frontier, time, tick);
