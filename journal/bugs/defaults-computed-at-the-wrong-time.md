@@ -15,4 +15,7 @@ release stay as they were, and so does `'now'` in its views.
 
 **Why stored defaults can't be mended.** 0.2.0 stored `DEFAULT 'now'` as the same expression as `DEFAULT now()`, and `DEFAULT date '2030-01-01'` of a `timestamptz`
 as the same constant as `DEFAULT '2030-01-01'`. The second of each pair is right as it is, and nothing that is stored tells them apart. The changelog says so.
-The open script `default-that-an-early-release-stored-keeps-moving` shows it. Its first control set the default again, as the known issues advised, and Freshet has no such statement.
+No upgrade can mend it, so `ALTER TABLE ... SET DEFAULT` was added, which `default-that-an-early-release-stored-keeps-moving` now uses.
+
+A plan has its defaults written in. So a change of one passes the table's source as a fence, like `DROP COLUMN`, or a gateway that had not heard of it would go on storing the old value.
+It is no new revision, since no stored row depends on it: rows that are older than their column have their value in the backfill.

@@ -260,7 +260,9 @@ final class CatalogEdit {
 
     private void alter(TableDef table) {
         TableDef current = next.table(table.id()).orElseThrow(() -> missing(table.qualifiedName()));
-        if (current.descendsFrom(table) && current.awaitsKey() == table.awaitsKey()) {
+        if (current.descendsFrom(table)
+                && current.awaitsKey() == table.awaitsKey()
+                && table.defaultsChangedSince(current).isEmpty()) {
             return;
         }
         if (!table.descendsFrom(current)) {

@@ -25,6 +25,10 @@ public record ColumnDef(
         return new ColumnDef(name, type, false, null);
     }
 
+    ColumnDef withDefault(@Nullable Expr value) {
+        return new ColumnDef(name, type, notNull, value);
+    }
+
     public static List<SqlType> types(List<ColumnDef> columns) {
         SqlType[] types = new SqlType[columns.size()];
         for (int i = 0; i < types.length; i++) {

@@ -2,6 +2,7 @@ package io.freshet.plan;
 
 import io.freshet.core.SqlException;
 import io.freshet.expr.Datum;
+import io.freshet.expr.Expr;
 import io.freshet.expr.Serial;
 import io.freshet.expr.SqlType;
 import java.util.ArrayList;
@@ -100,7 +101,7 @@ public record TableDef(
         return ColumnDef.types(columns);
     }
 
-    /** How many times it has been altered. */
+    /** How many times the shape of its rows has been altered. */
     public int revision() {
         return backfill.size() + dropped.size() + (upstream == null ? 0 : upstream.retypes());
     }
@@ -229,6 +230,24 @@ public record TableDef(
                 notes);
     }
 
+    /** Stored rows keep their values, also those that they have by {@link #backfillOf}. */
+    public TableDef withDefault(int place, @Nullable Expr value) {
+        List<ColumnDef> next = new ArrayList<>(columns);
+        next.set(place, columns.get(place).withDefault(value));
+        return new TableDef(
+                id, source, name, next, primaryKey, backfill, dropped, upstream, generation, keyName, notes);
+    }
+
+    /** The places of the columns that both definitions have, with different defaults. */
+    public List<Integer> defaultsChangedSince(TableDef earlier) {
+        return visiblePlaces().stream()
+                .filter(place -> place < earlier.columns.size()
+                        && !Objects.equals(
+                                columns.get(place).defaultValue(),
+                                earlier.columns.get(place).defaultValue()))
+                .toList();
+    }
+
     public TableDef withoutColumn(int place) {
         List<ColumnDef> next = new ArrayList<>(columns);
         // PostgreSQL's name for it.
@@ -251,14 +270,18 @@ public record TableDef(
                 notes);
     }
 
-    /** Whether this is that revision, or was made from it. */
+    /** Whether this is that revision, or was made from it. Defaults don't count, since no stored row depends on them. */
     public boolean descendsFrom(TableDef earlier) {
         return earlier.columns.size() <= columns.size()
                 && dropped.containsAll(earlier.dropped)
                 && IntStream.range(0, earlier.columns.size())
                         .allMatch(place -> backfillOf(place).equals(earlier.backfillOf(place))
                                 && (dropped.contains(place)
-                                        || columns.get(place).equals(earlier.columns.get(place))));
+                                        || columns.get(place)
+                                                .withDefault(null)
+                                                .equals(earlier.columns
+                                                        .get(place)
+                                                        .withDefault(null))));
     }
 
     private static <T> List<T> append(List<T> list, T last) {

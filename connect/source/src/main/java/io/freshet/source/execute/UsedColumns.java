@@ -11,9 +11,11 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The columns of one table that statements read or give values for. They are void once one of those has been dropped. */
+/** The columns of one table that statements read or give values for. They are void once one of those has been dropped, or
+ * once a column that they may have given its default has another. */
 final class UsedColumns {
     private final BitSet places = new BitSet();
+    private final BitSet written = new BitSet();
 
     /** The earliest definition that one of the statements was bound to. */
     private TableDef bound;
@@ -31,8 +33,10 @@ final class UsedColumns {
                 used.add(scan.scan().where());
                 scan.scan().outputs().forEach(used::add);
             }
-            case WriterProtocol.LoadTemplate load ->
+            case WriterProtocol.LoadTemplate load -> {
                 load.table().visiblePlaces().forEach(used.places::set);
+                used.writeWholeRows();
+            }
             case WriterProtocol.UnchangedTemplate _,
                     WriterProtocol.DropTemplate _,
                     WriterProtocol.AlterTemplate _,
@@ -43,12 +47,13 @@ final class UsedColumns {
 
     void addAll(UsedColumns other) {
         places.or(other.places);
+        written.or(other.written);
         if (other.bound.generation() < bound.generation()) {
             bound = other.bound;
         }
     }
 
-    /** Why the statements can't count under the table's latest definition, if one of the columns is gone. */
+    /** Why the statements can't count under the table's latest definition, if one of the columns is gone or has changed. */
     @Nullable
     SqlError refusalUnder(TableDef latest) {
         if (latest.generation() > bound.generation()) {
@@ -60,13 +65,26 @@ final class UsedColumns {
                                     + "\" was dropped after the statement was planned");
                 }
             }
+            if (latest.defaultsChangedSince(bound).stream().anyMatch(written::get)) {
+                return new SqlError(
+                        SqlState.UNDEFINED_COLUMN,
+                        "a default of relation \"" + latest.name() + "\" was changed after the statement was planned");
+            }
         }
         return null;
     }
 
+    /** A plan doesn't say which of its values are defaults. */
+    private void writeWholeRows() {
+        written.set(0, bound.columns().size());
+    }
+
     private void add(Write write) {
         switch (write) {
-            case Write.Insert insert -> insert.given().forEach(places::set);
+            case Write.Insert insert -> {
+                insert.given().forEach(places::set);
+                writeWholeRows();
+            }
             case Write.Upsert upsert -> {
                 add(upsert.insert());
                 add(upsert.assignments(), upsert.where());
@@ -84,6 +102,7 @@ final class UsedColumns {
     private void add(List<Write.Assignment> assignments, Expr where) {
         for (Write.Assignment assignment : assignments) {
             places.set(assignment.column());
+            written.set(assignment.column());
             add(assignment.value());
         }
         add(where);

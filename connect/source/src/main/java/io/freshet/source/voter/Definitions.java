@@ -122,11 +122,17 @@ final class Definitions {
         return known == null ? database.table(table).definition() : known;
     }
 
+    /** A change of defaults shows only in the generation. */
+    private static boolean isLater(TableDef table, TableDef known) {
+        return known.revision() < table.revision()
+                || (known.revision() == table.revision() && known.generation() < table.generation());
+    }
+
     private LogEntry merge(TableDef table, TableNotes notes) {
         TableDef known = latest(table.id());
         TableDef merged = known == null
                 ? table.with(notes)
-                : (known.revision() < table.revision() ? table : known)
+                : (isLater(table, known) ? table : known)
                         .atGeneration(Math.max(known.generation(), table.generation()))
                         .with(notes);
         proposed.put(table.id(), merged);

@@ -97,6 +97,9 @@ public sealed interface Statement permits Command, Statement.Unbound {
 
     record AddKey(PrimaryKey key) implements Alteration {}
 
+    /** SET DEFAULT, or with no value DROP DEFAULT. */
+    record SetDefault(String column, @Nullable Expression value) implements Alteration {}
+
     record DropColumn(String name, boolean ifExists, boolean cascade) implements Alteration {}
 
     /** CREATE MATERIALIZED VIEW, with the text of its query as it was written. */

@@ -1,7 +1,9 @@
 package io.freshet.sql.bind;
 
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.Serial;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.plan.CatalogChange;
@@ -44,13 +46,21 @@ final class AlterationBinder {
         context.readDefinition(context.catalog().relationOf(before), "table " + before.qualifiedName());
         new Names(context).requireOwner(relations.relation(name));
         TableDef table = before;
-        // As in PostgreSQL, columns are dropped before any is added.
+        // As in PostgreSQL, columns and defaults are dropped before any column is added, and defaults are set last.
         for (Statement.Alteration alteration : alter.alterations()) {
             table = alteration instanceof Statement.DropColumn drop ? drop(table, drop) : table;
+            table = alteration instanceof Statement.SetDefault set && set.value() == null
+                    ? setDefault(table, set)
+                    : table;
         }
         for (Statement.Alteration alteration : alter.alterations()) {
             table = alteration instanceof Statement.AddColumn add ? add(table, add) : table;
             table = alteration instanceof Statement.AddKey(Statement.PrimaryKey key) ? addKey(table, key) : table;
+        }
+        for (Statement.Alteration alteration : alter.alterations()) {
+            table = alteration instanceof Statement.SetDefault set && set.value() != null
+                    ? setDefault(table, set)
+                    : table;
         }
         List<CatalogChange> changes = cascade.changes();
         return definitions.define(
@@ -77,6 +87,18 @@ final class AlterationBinder {
                 column,
                 Evaluator.compile(column.defaultOrNull(context.environment.zone()))
                         .value(now));
+    }
+
+    private TableDef setDefault(TableDef table, Statement.SetDefault set) {
+        if (ClusterVersion.spoken() < 7) {
+            throw SqlException.unsupported("changing a column's default before the cluster's version has been raised");
+        }
+        int place = Relations.column(table, set.column());
+        ColumnDef column = table.columns().get(place);
+        if (Serial.isDefault(column.defaultValue())) {
+            throw SqlException.unsupported("changing the default of a serial column");
+        }
+        return table.withDefault(place, definitions.defaultValue(set.value(), column.type(), column.name()));
     }
 
     private static TableDef addKey(TableDef table, Statement.PrimaryKey key) {

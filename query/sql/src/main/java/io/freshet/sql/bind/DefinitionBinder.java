@@ -27,6 +27,7 @@ import io.freshet.plan.TableDef;
 import io.freshet.plan.Trades;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.Wording;
+import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.Query;
 import io.freshet.sql.ast.Statement;
 import io.freshet.sql.bound.Bound;
@@ -37,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Binds CREATE TABLE and CREATE MATERIALIZED VIEW to changes of the catalog. */
 final class DefinitionBinder {
@@ -155,12 +157,19 @@ final class DefinitionBinder {
         if (inKey && !type.isComparable()) {
             throw new SqlException(SqlState.UNDEFINED_OBJECT, "data type " + type + " cannot be part of a primary key");
         }
-        Expr defaultValue = null;
-        if (column.defaultValue() != null) {
-            Expr value = new ExpressionBinder(context, Scope.root(Clause.DEFAULT)).bind(column.defaultValue());
-            defaultValue = context.resolver.assign(value, type, column.name());
-        }
-        return new ColumnDef(column.name(), type, inKey || column.notNull(), defaultValue);
+        return new ColumnDef(
+                column.name(),
+                type,
+                inKey || column.notNull(),
+                defaultValue(column.defaultValue(), type, column.name()));
+    }
+
+    @Nullable
+    Expr defaultValue(@Nullable Expression written, SqlType type, String column) {
+        return written == null
+                ? null
+                : context.resolver.assign(
+                        new ExpressionBinder(context, Scope.root(Clause.DEFAULT)).bind(written), type, column);
     }
 
     Bound createView(Statement.CreateView create) {

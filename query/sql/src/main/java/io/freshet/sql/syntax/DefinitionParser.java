@@ -66,6 +66,9 @@ final class DefinitionParser {
     }
 
     private Statement.Alteration alteration() {
+        if (in.accept("alter")) {
+            return columnAlteration();
+        }
         boolean adds = in.accept("add");
         if (!adds && !in.accept("drop")) {
             throw unsupportedObject("ALTER TABLE ...");
@@ -90,6 +93,20 @@ final class DefinitionParser {
                     SqlState.INVALID_TABLE_DEFINITION, "multiple primary keys for a table are not allowed");
         }
         return new Statement.AddColumn(column, ifNotExists);
+    }
+
+    private Statement.Alteration columnAlteration() {
+        if (!in.accept("column") && !in.peek().isName()) {
+            throw unsupportedObject("ALTER TABLE ... ALTER");
+        }
+        String column = in.name();
+        if (in.accept("set", "default")) {
+            return new Statement.SetDefault(column, queries.expressions().expression());
+        }
+        if (in.accept("drop", "default")) {
+            return new Statement.SetDefault(column, null);
+        }
+        throw unsupportedObject("ALTER TABLE ... ALTER COLUMN ...");
     }
 
     private boolean cascade() {

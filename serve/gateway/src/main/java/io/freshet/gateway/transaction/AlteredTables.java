@@ -43,6 +43,7 @@ final class AlteredTables {
             return !isNew
                     && (after == null
                             || !after.visiblePlaces().containsAll(before.visiblePlaces())
+                            || !after.defaultsChangedSince(before).isEmpty()
                             || required().findAny().isPresent());
         }
 

@@ -82,6 +82,24 @@ class DdlAndWritesSimulationTest {
         assertThat(succeed(one, "SELECT sum(y) FROM a.old WHERE x IS NULL")).isEqualTo("14");
     }
 
+    @Test
+    void noWriteTakesADefaultThatHasBeenChanged() {
+        start(1);
+        succeed(one, "ALTER TABLE a.old ADD z int DEFAULT 1");
+        succeed(two, "INSERT INTO a.old (id, z) VALUES (1, DEFAULT)");
+        sim.network().cut((from, to) -> from.startsWith("controller-") && to.equals("gateway-2"));
+        succeed(one, "ALTER TABLE a.old ALTER z SET DEFAULT 2");
+
+        assertThat(two.run("INSERT INTO a.old (id) VALUES (2)").state()).isEqualTo("42703");
+        assertThat(two.run("UPDATE a.old SET z = DEFAULT").state()).isEqualTo("42703");
+        succeed(two, "UPDATE a.old SET y = 7");
+        sim.network().heal();
+        succeed(two, "INSERT INTO a.old (id) VALUES (2)");
+        succeed(one, "ALTER TABLE a.old ALTER z DROP DEFAULT");
+        succeed(two, "INSERT INTO a.old (id) VALUES (3)");
+        assertThat(succeed(one, "SELECT array_agg(z ORDER BY id) FROM a.old")).isEqualTo("{1,1,2,NULL}");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"a", "b"})
     void noWriteLandsBetweenACopyAndItsDrop(String source) {

@@ -131,3 +131,34 @@ SELECT to_char(61321::float4, '9.000S'), to_char(-2034::float4, '99 9909.000S'),
 SELECT to_char(1, 'S9S')
 
 DROP TABLE orders.field_kinds, orders.entries, orders.members, orders.codes, orders.words, orders.versions, orders.offers, orders.refs
+
+-- Changing a default leaves stored rows alone, also those that are older than their column
+CREATE TABLE orders.defaulted (id int PRIMARY KEY, n int NOT NULL DEFAULT 1, at timestamptz DEFAULT now())
+INSERT INTO orders.defaulted (id) VALUES (1)
+ALTER TABLE orders.defaulted ADD tag varchar(3) DEFAULT 'old'
+CREATE MATERIALIZED VIEW defaulted_tags AS SELECT id, n, tag FROM orders.defaulted
+ALTER TABLE orders.defaulted ALTER COLUMN tag SET DEFAULT 'new', ALTER n SET DEFAULT 2.6 + 1, ALTER at SET DEFAULT 'now'
+INSERT INTO orders.defaulted (id) VALUES (2)
+INSERT INTO orders.defaulted VALUES (3, DEFAULT, DEFAULT, DEFAULT)
+SELECT count(DISTINCT at) FROM orders.defaulted
+TABLE defaulted_tags
+VIEW SELECT id, n, tag FROM orders.defaulted
+SELECT column_name, column_default FROM information_schema.columns WHERE table_name = 'defaulted' AND column_name IN ('id', 'tag')
+ALTER TABLE ONLY orders.defaulted ALTER n DROP DEFAULT, ALTER id DROP DEFAULT
+INSERT INTO orders.defaulted (id) VALUES (4)
+ALTER TABLE orders.defaulted ALTER n SET DEFAULT 5, ALTER n DROP DEFAULT, ALTER more SET DEFAULT 8, ADD more int DEFAULT 7, ALTER id SET DEFAULT 4
+INSERT INTO orders.defaulted DEFAULT VALUES
+UPDATE orders.defaulted SET tag = DEFAULT, more = DEFAULT WHERE id = 1
+BEGIN; ALTER TABLE orders.defaulted ALTER n SET DEFAULT 6; ROLLBACK
+ALTER TABLE orders.defaulted ALTER tag SET DEFAULT NULL
+INSERT INTO orders.defaulted (id) VALUES (5)
+VIEW SELECT id, n, tag, more FROM orders.defaulted
+ALTER TABLE orders.defaulted ALTER missing SET DEFAULT 1
+ALTER TABLE orders.defaulted ADD late int DEFAULT 1, ALTER late DROP DEFAULT
+ALTER TABLE orders.defaulted ALTER n SET DEFAULT 'x'
+ALTER TABLE orders.defaulted ALTER n SET DEFAULT true
+ALTER TABLE orders.defaulted ALTER n SET DEFAULT (SELECT 1)
+ALTER TABLE orders.defaulted ALTER n SET DEFAULT count(*)
+BEGIN; CREATE TABLE orders.born (id int PRIMARY KEY, n int DEFAULT 1); INSERT INTO orders.born VALUES (1); ALTER TABLE orders.born ALTER n SET DEFAULT 2; INSERT INTO orders.born VALUES (2); COMMIT
+TABLE orders.born
+DROP MATERIALIZED VIEW defaulted_tags; DROP TABLE orders.defaulted, orders.born
