@@ -15,6 +15,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [Replay positions and exactly-once capture](replay-positions-and-capture.md)
 - [The pace of moments, and catching up](pace-of-moments.md)
 - [One pace for all groups, or a pace for each](pace-of-each-group.md)
+- [When wrong clocks are put right](clocks-that-come-back.md)
 - [Leases and takeover](leases-and-takeover.md)
 - [Writes that landed after their error](late-writes.md)
 
