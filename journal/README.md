@@ -51,6 +51,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [What a follower of PostgreSQL can't know](postgres-unfixable.md)
 - [A sink goes by what its target holds now](sink-surveys.md)
 - [A table's sink keeps the keys that it wrote](sink-written-keys.md)
+- [A trigger guards a sink's table, and the sink goes by its records](sink-guard.md)
 
 ## SQL and expressions
 

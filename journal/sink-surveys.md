@@ -1,5 +1,7 @@
 # A sink goes by what its target holds now
 
+Since 0.5.0 [a trigger guards a table](sink-guard.md), and no row's age counts any more.
+
 **Problem.** Twenty scripts showed sinks that deleted others' data, refused their own, missed losses and took unfit tables. They had one cause: a sink asked whether a sink had *ever* been in a target,
 and preparing, claiming and verifying each checked something else. What a holder had learnt of a loss was only in its memory.
 

@@ -21,6 +21,8 @@ If it is lost, the digest may vouch for all keys.
 
 ## Tables of 0.4.0
 
+Since 0.5.0 they [must be adopted](sink-guard.md#whose-rows).
+
 They have neither keys nor digest. If the view's history reaches the table's frontier, as in an upgrade, a load of that version gives both, and commits them even if it then refuses.
 A new sink does the same, if the table has every row that its view had then. Without history, the first design presumed the keys from the rows' ages, which [deleted a user's row](bugs/sink-presumes-that-a-users-row-is-its-own.md).
 

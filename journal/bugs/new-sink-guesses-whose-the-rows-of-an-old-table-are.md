@@ -9,7 +9,7 @@
 
 **Fix.** Any sink of the cluster first loads its view as it was at the table's frontier. A new one goes by that if the table has all those rows.
 
-**What is left.** Without the history, the ages still decide. Never deleting then would stop every sink that 0.4.0 had paused for long, or that is restored from its backup.
+**What was left, until [the guard](../sink-guard.md).** Without the history, the ages still decide. Never deleting then would stop every sink that 0.4.0 had paused for long, or that is restored from its backup.
 
 **Test.** `TableIntegrityTest.aNewSinkTellsByItsViewsHistoryWhatAnotherWroteWithoutADigest`.
 

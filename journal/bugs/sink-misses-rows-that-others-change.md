@@ -14,5 +14,5 @@
 
 **Cost.** See the design. An edit is unseen until the next audit.
 
-**What is left.** `wrong/sink-counts-as-current-until-it-finds-anothers-edit.py` shows that gap, and stays open. To close it, the edit itself would have to fail, or to clear the frontier. Only a trigger or the table's rights can do that.
+**What was left, until [the guard](../sink-guard.md).** `wrong/sink-counts-as-current-until-it-finds-anothers-edit.py` shows that gap, and stays open. To close it, the edit itself would have to fail, or to clear the frontier. Only a trigger or the table's rights can do that.
 A sink may have no more than the right to write the table, and its owner can pass either by. A trigger for the tables that a sink does own was not built: a user's statement would lock the rows and the progress in the opposite order to the sink's.

@@ -24,7 +24,7 @@ Retyped columns outside the key are now left out of the sums. And where no key c
 between the last audit and the last commit, and equals it in every column that is left. [That loss was fixed later](sink-deletes-a-lookalike-of-its-row.md). `TableIntegrityTest.knowsItsRowsOnceTheKeysColumnIsReplaced` has the stall.
 The same model showed that sums alone had vouched for a user's row, where the columns left were alike in all rows: `lost/sink-deletes-a-users-row-once-its-keys-column-is-replaced.py`. They now must include the new key.
 
-**What is left.** Without evidence the sink stops, and names the row, though it may be its own: `hang/sink-without-history-stops-at-a-row-that-the-last-release-wrote.py`. That stays open, and can't be closed:
+**What was left, until [the guard](../sink-guard.md).** Without evidence the sink stops, and names the row, though it may be its own: `hang/sink-without-history-stops-at-a-row-that-the-last-release-wrote.py`. That stays open, and can't be closed:
 a row of a later transaction of 0.4.0 and a user's row differ in nothing that PostgreSQL keeps. A user's retyping that loses detail, as from `timestamp` to `date`, stops it likewise at rows that have left the view.
 
 `testing/checker/probes/sink-twins.py` shows that. It makes the open script's table beside a twin in which a user wrote the doubtful row, and finds the same rows, places, commands and order of transactions in both.

@@ -11,6 +11,7 @@ Cause: WrittenRows.condition takes a column that was added under the key's name 
   default for a user's key, and compares the sum of a column whose type has changed.
 
 0.4.0 doesn't have the bug. With BUG_CONTROL=1 a column that is not of the key is dropped and added.
+The manual's way now ends in ALTER SINK ... ADOPT.
 """
 
 import os
@@ -43,7 +44,8 @@ refused = {}
 for name, (_, change, columns, key) in CASES.items():
     target.execute(f"ALTER TABLE {name} {change}")
     db.execute(f"CREATE MATERIALIZED VIEW new_{name} AS SELECT {columns} FROM s.t")
-    refused[name] = attempt(db, sink.format(name, f"new_{name}", key))
+    db.execute(sink.format(name, f"new_{name}", key) + " STOPPED")
+    refused[name] = attempt(db, f"ALTER SINK {name} ADOPT")
 
 
 def keys(connection, relation, key):

@@ -24,16 +24,8 @@ for name in COLUMNS:
     assert until(lambda name=name: len(attempt(target, f"TABLE {name}")) == 2, 60), "the first load never came"
 db.execute("DROP SINK defaulted")
 target.execute("INSERT INTO defaulted VALUES (-1, 'open', 'precious')")
-# The sink's transaction waits for the user's, so no audit comes between them.
-with server.connect() as user, user.transaction():
-    user.execute("DELETE FROM lookalike WHERE id = 1; INSERT INTO lookalike VALUES (-1, 'open', 'precious')")
-    user.execute("SELECT FROM lookalike WHERE id = 0 FOR UPDATE")
-    db.execute("UPDATE s.t SET state = 'closed' WHERE id = 0")
-    assert until(lambda: attempt(target, "SELECT 1 FROM pg_locks WHERE NOT granted"), 60), "the sink doesn't wait"
-assert until(lambda: attempt(target, "SELECT 1 FROM lookalike WHERE state = 'closed'"), 60), "the change never came"
-with server.connect() as user, user.transaction():
-    user.execute("LOCK lookalike IN EXCLUSIVE MODE")
-    db.execute("DROP SINK lookalike")
+db.execute("DROP SINK lookalike")
+target.execute("DELETE FROM lookalike WHERE id = 1; INSERT INTO lookalike VALUES (-1, 'open', 'precious')")
 for name, column in COLUMNS.items():
     target.execute(f"ALTER TABLE {name} DROP id, ADD id {column}")
     attempt(db, sink.format(name))

@@ -52,5 +52,6 @@ says_so = until(lambda: "no sink wrote" in reason(), 30)
 if len(users_rows()) != 2 or not says_so:
     verdict(False, f"the user's rows are {users_rows()}, and the sink waits for {reason()}")
 target.execute("DELETE FROM copy WHERE id < 0")
+db.execute("ALTER SINK copy ADOPT")
 goes_on = until(lambda: attempt(target, "TABLE copy ORDER BY id") == attempt(db, "TABLE v ORDER BY id"), 60)
 verdict(goes_on, f"the user's rows stayed. Without them the sink waits for {reason()}")

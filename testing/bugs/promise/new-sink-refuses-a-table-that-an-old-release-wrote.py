@@ -5,6 +5,7 @@ Steps: 0.4.0 fills three tables, and their sinks are dropped. One gets VACUUM FU
   column of their own. The view changes, the cluster is upgraded, and the sinks are made again.
 Expected: each table comes to equal the view. Got: 55000, "it has rows that no sink wrote".
 Cause: without a digest, TableSurvey wants the same storage, and no row younger than the progress.
+No record shows whose the rows are, so the sink now takes them by ALTER SINK ... ADOPT.
 """
 
 from harness import Cluster, Postgres, attempt, release, until, verdict
@@ -31,7 +32,11 @@ for statement in CARE.values():
 db.execute("UPDATE s.t SET n = 1 WHERE id = 2; INSERT INTO s.t VALUES (3, 0)")
 cluster.upgrade()
 db = cluster.connect()
-if refusals := {name: answer for name in CARE if (answer := attempt(db, sink.format(name)))}:
+if refusals := {
+    name: answer
+    for name in CARE
+    if (answer := attempt(db, sink.format(name) + " STOPPED") or attempt(db, f"ALTER SINK {name} ADOPT"))
+}:
     verdict(False, str(refusals))
 wanted = [(1, 0), (2, 1), (3, 0)]
 holds = until(lambda: all(attempt(target, f"SELECT id, n FROM {name} ORDER BY id") == wanted for name in CARE), 60)

@@ -6,6 +6,7 @@ Steps: just those, for a column of the key. Nobody else writes a row. BUG_CONTRO
 Expected: the new sink takes the table, as in 0.4.0. Got: 55000, "it has rows that no sink wrote".
 Cause: TableEvidence.survey asks that WrittenKeys has every row, and hashes the new key where a column of the old one is gone. It
   matches none, though the storage is the same and no row is younger than the digest.
+The manual's way now ends in ALTER SINK ... ADOPT.
 """
 
 import os
@@ -24,7 +25,7 @@ db.execute(sink.format("wide", "id" if os.environ.get("BUG_CONTROL") else "regio
 assert until(lambda: attempt(target, "SELECT count(*) FROM copy") == [(2,)], 60), "the first load never came"
 db.execute("DROP SINK copy")
 target.execute("ALTER TABLE copy DROP region")
-if refusal := attempt(db, sink.format("narrow", "id")):
+if refusal := attempt(db, sink.format("narrow", "id") + " STOPPED") or attempt(db, "ALTER SINK copy ADOPT"):
     verdict(False, refusal)
 db.execute("UPDATE s.t SET n = 3 WHERE id = 1")
 verdict(

@@ -17,7 +17,8 @@ db.execute(f"CREATE SINK copy FROM v INTO POSTGRES (url '{server.url}', table 'c
 assert until(lambda: attempt(target, "TABLE copy") == [(1, 0)], 60), "the first load never came"
 target.execute("""CREATE TABLE updates (statement text); CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS
     $$ BEGIN INSERT INTO updates VALUES (current_query()); RETURN NEW; END $$;
-    CREATE TRIGGER note BEFORE UPDATE ON copy FOR EACH ROW EXECUTE FUNCTION note(); INSERT INTO copy VALUES (-1, 0)""")
+    CREATE TRIGGER note BEFORE UPDATE ON copy FOR EACH ROW EXECUTE FUNCTION note();
+    ALTER TABLE copy DISABLE TRIGGER freshet_guard; INSERT INTO copy VALUES (-1, 0)""")
 assert until(lambda: "no sink wrote" in str(attempt(db, "SELECT waiting_for FROM freshet.sinks")), 60)
 
 

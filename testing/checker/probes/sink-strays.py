@@ -65,6 +65,8 @@ for _ in range(2):
 cluster.launcher = "./freshet"
 cluster.freshet("restart")
 expect("after the raise", 1)
+if not all("42501" in answer for answer in of_each("UPDATE {} SET n = -1")):
+    problems.append("an edit passes after the raise")
 
 standby = Postgres("standby", server.port + 1, copy_of=server)
 time.sleep(2)

@@ -99,5 +99,9 @@ send(
     + "CASE id WHEN 0 THEN NULL WHEN 1 THEN 'null' ELSE to_jsonb(id) END AS tag FROM s.t"
 )
 change("all go on after the raise", "stopped", "dropped")
+expect(
+    "others' edits are refused",
+    all("42501" in attempt(target, f"DELETE FROM {name}") for name in ("running", "stopped")),
+)
 expect("no row was written idly", attempt(target, "TABLE idle") == [])
 verdict(not problems, f"{len(problems)} problems: {problems[:5]}")

@@ -47,6 +47,13 @@ public record RealTargets(Env env) implements Targets {
     }
 
     @Override
+    public void leave(SinkDef.Destination destination, Holder dropped, Duration patience) throws TargetException {
+        if (destination instanceof SinkDef.Table table) {
+            TableRelease.leave(table, dropped, env.config(), patience);
+        }
+    }
+
+    @Override
     public boolean hasUnfencedWriter(SinkDef.Destination destination, Duration patience) throws TargetException {
         return destination instanceof SinkDef.Table table && TableRelease.missesAWriter(table, env.config(), patience);
     }

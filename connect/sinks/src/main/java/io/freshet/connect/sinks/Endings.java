@@ -41,6 +41,7 @@ public final class Endings {
     private record Watch(SinkDef run, SinkDef witness) {}
 
     private final Env loop;
+    private final ControllerClient controller;
     private final Targets targets;
     private final LastCommits commits;
     private final Map<String, CallClient<Question, Account>> gateways = new HashMap<>();
@@ -49,6 +50,7 @@ public final class Endings {
 
     public Endings(Env loop, ControllerClient controller, Targets targets) {
         this.loop = loop;
+        this.controller = controller;
         this.targets = targets;
         this.commits = new LastCommits(loop);
         this.unfinished = new UnfinishedRuns(loop, controller);
@@ -58,7 +60,7 @@ public final class Endings {
         return unfinished;
     }
 
-    /** For one of the {@link #unfinished} runs. Any thread may call it, and it answers on the sinks' loop. */
+    /** For one of the {@link #unfinished} runs, or a stopped sink that has been dropped. Any thread may call it, and it answers on the sinks' loop. */
     public void await(SinkDef run, Consumer<Ending> then) {
         loop.execute(() -> attempt(run, loop.nanoTime(), then));
     }
@@ -114,7 +116,13 @@ public final class Endings {
 
     private Optional<TargetException> failureOfRelease(SinkDef run) {
         try {
-            targets.release(run.destination(), Holder.of(loop.config(), run, Holder.RELEASED), CatalogLease.TERM);
+            Holder released = Holder.of(loop.config(), run, Holder.RELEASED);
+            if (!run.isStopped()) {
+                targets.release(run.destination(), released, CatalogLease.TERM);
+            }
+            if (controller.catalog().sink(run.id()).isEmpty()) {
+                targets.leave(run.destination(), released, CatalogLease.TERM);
+            }
             return Optional.empty();
         } catch (TargetException e) {
             return Optional.of(e);
@@ -125,8 +133,8 @@ public final class Endings {
 
     private void attempt(SinkDef run, long endedAt, Consumer<Ending> then) {
         release(run, failure -> {
-            if (failure.isEmpty()) {
-                then.accept(Ending.RELEASED);
+            if (failure.isEmpty() || run.isStopped()) {
+                then.accept(failure.isEmpty() ? Ending.RELEASED : Ending.QUIET);
                 return;
             }
             Duration left = LAST_COMMIT.minusNanos(loop.nanoTime() - endedAt);

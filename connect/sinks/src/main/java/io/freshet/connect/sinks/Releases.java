@@ -42,7 +42,12 @@ final class Releases {
             return;
         }
         known = catalog;
-        List<SinkDef> ended = running.stream().filter(run -> !run.isIn(catalog)).toList();
+        List<SinkDef> ended = before == null
+                ? List.of()
+                : before.sinks().stream()
+                        .filter(sink ->
+                                sink.isStopped() ? catalog.sink(sink.id()).isEmpty() : !sink.isIn(catalog))
+                        .toList();
 
         List<SinkDef> unfinished = UnfinishedRun.allIn(catalog).toList();
         Stream.concat(ended.stream(), unfinished.stream().filter(run -> !recorded.contains(run)))

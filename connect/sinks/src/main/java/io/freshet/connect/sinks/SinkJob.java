@@ -24,6 +24,13 @@ final class SinkJob {
     private static final long LONGEST_PAUSE_AFTER_LOAD_MILLIS = 30_000;
     private static final Duration LONGEST_PATIENCE = Duration.ofMinutes(10);
     private static final long CUT_OFF_NANOS = Duration.ofSeconds(10).toNanos();
+    /** Another gateway is seldom refused any less, though it may have another address or a file that this one lacks. */
+    private static final long REFUSED_NANOS = Duration.ofMinutes(5).toNanos();
+
+    private static final long LONGEST_PAUSE_AFTER_REFUSAL_MILLIS = 10_000;
+    /** A target that refuses is left alone for this share of the time that it has done so. */
+    private static final int REFUSAL_REST = 4;
+
     private static final long STARVED_NANOS = Duration.ofSeconds(2).toNanos();
     private static final String CLAIMING = "its target to answer";
     private static final String AWAITING_LOAD = "its view's rows, for a load";
@@ -39,6 +46,7 @@ final class SinkJob {
     private @Nullable Moment shown;
     private @Nullable String failure;
     private @Nullable Long unclaimedSince;
+    private @Nullable Long refusedSince;
     private Duration patience = SinkEnv.PATIENCE;
     private long pauseMillis;
     private long openedAt;
@@ -167,6 +175,15 @@ final class SinkJob {
         shown = moment;
         failure = null;
         pauseMillis = 0;
+        refusedSince = null;
+    }
+
+    /** Its target is current, and no longer slow. A connection keeps the patience that it began with, so this takes another. */
+    void onPrompt() {
+        if (!patience.equals(SinkEnv.PATIENCE)) {
+            patience = SinkEnv.PATIENCE;
+            reopen(0);
+        }
     }
 
     /** It doesn't try again: with Kafka, even a claim that fails disturbs the rightful holder. */
@@ -229,7 +246,13 @@ final class SinkJob {
             }
         }
         failedUnclaimed = unclaimedSince != null;
-        isCutOff = unclaimedSince != null && now - unclaimedSince > CUT_OFF_NANOS;
+        boolean isRefused = reason.kind() == TargetException.Kind.REFUSED;
+        refusedSince = isRefused ? Objects.requireNonNullElse(refusedSince, now) : null;
+        if (refusedSince != null) {
+            long restMillis = TimeUnit.NANOSECONDS.toMillis(now - refusedSince) / REFUSAL_REST;
+            leastPauseMillis = Math.max(leastPauseMillis, Math.min(LONGEST_PAUSE_AFTER_REFUSAL_MILLIS, restMillis));
+        }
+        isCutOff = unclaimedSince != null && now - unclaimedSince > (isRefused ? REFUSED_NANOS : CUT_OFF_NANOS);
         report(describe(reason.kind(), countedKeys) + ": " + Confidential.mark(reason.reason()));
         reopen(leastPauseMillis);
     }

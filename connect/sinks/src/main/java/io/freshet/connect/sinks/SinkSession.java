@@ -49,6 +49,7 @@ final class SinkSession implements ViewIntake.Listener {
     private boolean isCalling;
     private boolean isVerifying;
     private boolean wasSlow;
+    private boolean wasWriteSlow;
     private long calledAt;
     private long verifiedAt;
     private long storedAt;
@@ -225,11 +226,15 @@ final class SinkSession implements ViewIntake.Listener {
     private void onLevel(Moment moment) {
         if (target.strays().isEmpty()) {
             job.onCurrent(moment);
+            if (!wasWriteSlow || env.loop().nanoTime() - storedAt > SinkEnv.PATIENCE.toNanos()) {
+                job.onPrompt();
+            }
         }
     }
 
     private void onStored(ViewVersion version) {
         stored = version;
+        wasWriteSlow = wasSlow;
         storedAt = env.loop().nanoTime();
     }
 

@@ -18,8 +18,6 @@ public record Survey(
         SINKS,
         /** It is the last sink's, but others may have changed it. */
         MIXED,
-        /** A sink has filled it, but no account of that can be checked. Only a load can tell what is still its own. */
-        UNSETTLED,
         /** Nothing shows that a sink wrote it. */
         OTHERS
     }

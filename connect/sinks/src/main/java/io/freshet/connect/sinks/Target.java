@@ -1,11 +1,14 @@
 package io.freshet.connect.sinks;
 
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowReader;
 import io.freshet.plan.SinkDef;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +22,17 @@ public interface Target extends AutoCloseable {
      * @param destination with all that was left to the server filled in
      * @param last whoever claimed it last, if anybody has
      * @param isNew whether that was an earlier table or topic of its name
+     * @param relatives the targets that can't have a sink beside this one
      */
     record Inspection(
-            SinkDef.Destination destination, @Nullable Holder last, boolean isNew) {}
+            SinkDef.Destination destination,
+            @Nullable Holder last,
+            boolean isNew,
+            List<SinkDef.Destination> relatives) {
+        public Inspection(SinkDef.Destination destination, @Nullable Holder last, boolean isNew) {
+            this(destination, last, isNew, List.of());
+        }
+    }
 
     /** How a claim has ended. */
     sealed interface Claim {}
@@ -39,6 +50,15 @@ public interface Target extends AutoCloseable {
 
     /** Checks that the target can take the view, and makes it if it is missing. It refuses one that holds data which no sink wrote. */
     Inspection prepare(Holder holder) throws TargetException;
+
+    /**
+     * Records all that the target holds as written by sinks, so that the next load may overwrite and delete it.
+     *
+     * @param requireEnded sees whoever claimed it last, and throws if that one still runs
+     */
+    default void adopt(Consumer<Holder> requireEnded) throws TargetException {
+        throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "only a sink into PostgreSQL can adopt its target");
+    }
 
     /** Connects, and changes nothing. It loads the code that a claim will need. */
     void rehearse() throws TargetException;

@@ -1,5 +1,7 @@
 package io.freshet.connect.sinks;
 
+import io.freshet.plan.SinkDef;
+
 /** A call of a target has failed. Whether it took effect is learnt from the next claim. */
 public final class TargetException extends Exception {
     private static final long serialVersionUID = 1;
@@ -37,6 +39,11 @@ public final class TargetException extends Exception {
 
     public static TargetException refusal(String reason) {
         return new TargetException(Kind.REFUSED, reason);
+    }
+
+    public static TargetException tiedTo(SinkDef.Destination relative) {
+        return refusal("it has a foreign key to or from " + relative
+                + ", which another sink writes. Each would wait for the other: drop the foreign key");
     }
 
     static TargetException unpermitted() {

@@ -23,6 +23,9 @@ public interface Targets {
      */
     void release(SinkDef.Destination destination, Holder released, Duration patience) throws TargetException;
 
+    /** Lets others write what a dropped sink has written, unless a later sink has claimed the target. It follows the release, and blocks. */
+    default void leave(SinkDef.Destination destination, Holder dropped, Duration patience) throws TargetException {}
+
     /** Whether a sink that this login's claims don't fence has a transaction open on the target. It blocks. */
     default boolean hasUnfencedWriter(SinkDef.Destination destination, Duration patience) throws TargetException {
         return false;

@@ -20,8 +20,6 @@ import java.util.stream.Stream;
  */
 record Digest(long rows, BigDecimal keys, BigDecimal values, List<BigDecimal> columns) {
     static final Digest NONE = new Digest(0, BigDecimal.ZERO, BigDecimal.ZERO, List.of());
-    /** That of rows which 0.4.0 wrote. No table matches it. */
-    static final Digest UNKNOWN = new Digest(-1, BigDecimal.ZERO, BigDecimal.ZERO, List.of());
 
     /** The hash of these columns of a row {@code t}. */
     static String hashOf(List<String> columns) {

@@ -7,11 +7,9 @@ import io.freshet.connect.sinks.ViewVersion;
 import io.freshet.plan.ColumnDef;
 import io.freshet.postgres.server.Session;
 import io.freshet.sinks.postgres.TargetConnection.Write;
-import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * A table's row in {@code freshet_digests}: the {@link Digest} of what its sink has written. Only transactions that write the table change
@@ -20,15 +18,11 @@ import java.util.stream.Stream;
 final class DigestRow {
     static final String TABLE = "freshet_digests";
 
+    /** Only holders of cluster version 6 use {@code writer_sum}, and they do without it where it is null. */
     private static final String COLUMNS = """
             moment int8 NOT NULL, key_columns text[] NOT NULL, columns text[] NOT NULL, types text[] NOT NULL, view_types text[] NOT NULL,
             row_count int8 NOT NULL, key_sum numeric NOT NULL, value_sum numeric NOT NULL, column_sums numeric[] NOT NULL, column_ids int8[] NOT NULL,
             writer_sum numeric""";
-
-    /** The hash of the transaction that wrote a row {@code t}. Unlike a value's, it outlasts the dropping and renaming of columns. */
-    static final String WRITER = Digest.hashOf(Stream.of("t.xmin"));
-
-    private static final String THIS_WRITER = Digest.hashOf(Stream.of("pg_current_xact_id()::xid")) + "::numeric";
 
     /**
      * What the digest is of.
@@ -58,39 +52,30 @@ final class DigestRow {
             return key.stream().allMatch(column -> layout.attribute(column).isPresent());
         }
 
-        /** Whether the table still has all those columns, with the same types. */
-        boolean fits(TableLayout layout) {
-            return fit(columns, layout);
-        }
-
-        boolean keyFits(TableLayout layout) {
-            return fit(key, layout);
-        }
-
-        long idOf(String column) {
-            return ids.get(columns.indexOf(column));
-        }
-
-        /** Whether a column of then is this very one, with the same type. */
-        boolean isNow(String column, TableLayout.Attribute present) {
-            int place = columns.indexOf(column);
-            return ids.get(place) == present.id() && types.get(place).equals(present.declared());
-        }
-
-        boolean fit(List<String> some, TableLayout layout) {
-            return some.stream()
-                    .mapToInt(columns::indexOf)
-                    .allMatch(place -> layout.attribute(columns.get(place))
-                            .filter(found -> found.declared().equals(types.get(place)))
+        /** Whether the key's columns are the very ones of then, and not others of their names. */
+        boolean hasSameKeyColumnsAs(TableLayout layout) {
+            return key.stream()
+                    .allMatch(column -> layout.attribute(column)
+                            .filter(found -> found.id() == ids.get(columns.indexOf(column)))
                             .isPresent());
+        }
+
+        /** The key's columns, and those that have been neither dropped, replaced nor given another type. */
+        List<String> columnsLeftIn(TableLayout layout) {
+            return columns.stream()
+                    .filter(column -> key.contains(column) || isLeftIn(layout, columns.indexOf(column)))
+                    .toList();
+        }
+
+        private boolean isLeftIn(TableLayout layout, int place) {
+            return layout.attribute(columns.get(place))
+                    .filter(found -> found.declared().equals(types.get(place)) && !found.isSiblingOf(ids.get(place)))
+                    .isPresent();
         }
     }
 
-    /**
-     * @param moment that of the progress, unless 0.4.0 has written the table since
-     * @param isKnown false for {@link Digest#UNKNOWN}
-     */
-    record Contents(long moment, boolean isKnown, Subject subject) {}
+    /** @param moment that of the progress, unless 0.4.0 has written the table since */
+    record Contents(long moment, Subject subject) {}
 
     private final TargetConnection connection;
     private final NoteTable notes;
@@ -107,26 +92,26 @@ final class DigestRow {
         notes.require(COLUMNS);
     }
 
-    String table() {
+    private String table() {
         return notes.quoted();
     }
 
+    /** 0.4.1 gave a table of 0.4.0 a negative count, until it knew its rows. */
     Optional<Contents> read() throws SQLException {
         return !notes.exists()
                 ? Optional.empty()
                 : connection
                         .query(
-                                "SELECT moment, key_columns, columns, types, view_types, row_count >= 0, column_ids FROM "
-                                        + table() + " WHERE table_name = ?",
+                                "SELECT moment, key_columns, columns, types, view_types, column_ids FROM " + table()
+                                        + " WHERE table_name = ? AND row_count >= 0",
                                 row -> new Contents(
                                         row.getLong(1),
-                                        row.getBoolean(6),
                                         new Subject(
                                                 TableLayout.strings(row, 2),
                                                 TableLayout.strings(row, 3),
                                                 TableLayout.strings(row, 4),
                                                 TableLayout.strings(row, 5),
-                                                TableLayout.strings(row, 7).stream()
+                                                TableLayout.strings(row, 6).stream()
                                                         .map(Long::valueOf)
                                                         .toList())),
                                 name)
@@ -134,52 +119,22 @@ final class DigestRow {
                         .findFirst();
     }
 
-    /** Whether the table's keys are those that were written. It reads the table through. */
-    boolean matchesKeys(TableLayout layout, Subject subject) throws SQLException {
-        return subject.hasKeyIn(layout) && connection.holds(hasSameKeys(layout, subject));
+    /** Whether the rows {@code t} that meet a condition are those that were written. It reads both in one snapshot, so the sink may write meanwhile. */
+    boolean matchesRows(TableLayout layout, Subject subject, String which) throws SQLException {
+        return matches(layout, which, "value_sum", sumOf(subject.columns()));
     }
 
-    /** The same as a condition. */
-    String hasSameKeys(TableLayout layout, Subject subject) {
-        return matches(layout, "key_sum", sumOf(subject.key()));
-    }
-
-    /** The condition that as many rows {@code t} meet another as were written, with the same values in each of these columns. */
-    String hasSameValues(TableLayout layout, Subject subject, List<String> columns, String which) {
+    /** Whether the table has the keys that were written, and the same values in each of these columns. */
+    boolean matchesColumns(TableLayout layout, Subject subject, List<String> columns) throws SQLException {
         return matches(
                 layout,
-                which,
+                "true",
                 columns.stream()
                         .map(column -> "column_sums[" + (subject.columns().indexOf(column) + 1) + "]")
-                        .collect(joining(", ", "ARRAY[", "]::numeric[]")),
+                        .collect(joining(", ", "ARRAY[key_sum, ", "]")),
                 columns.stream()
                         .map(column -> sumOf(List.of(column)))
-                        .collect(joining(", ", "ARRAY[", "]::numeric[]")));
-    }
-
-    /** The condition that its rows are the very ones that sinks wrote: nobody has added, deleted or updated one, or rewritten them. */
-    String hasSameWriters(TableLayout layout) {
-        return notes.exists() ? matches(layout, "writer_sum", "sum(" + WRITER + ")") : "false";
-    }
-
-    /** Whether its rows are. Both are read in one snapshot, so the sink may write meanwhile. */
-    boolean matchesRows(TableLayout layout, Subject subject) throws SQLException {
-        return matchesRows(layout, subject, "true");
-    }
-
-    /** The same for those rows {@code t} that meet a condition. */
-    boolean matchesRows(TableLayout layout, Subject subject, String which) throws SQLException {
-        return connection.holds(matches(layout, which, "value_sum", sumOf(subject.columns())));
-    }
-
-    boolean matchesCount(TableLayout layout) throws SQLException {
-        return !connection
-                .query(
-                        "SELECT FROM " + table() + " WHERE table_name = ? AND row_count = (SELECT count(*) FROM "
-                                + layout.quoted() + ")",
-                        _ -> true,
-                        name)
-                .isEmpty();
+                        .collect(joining(", ", "ARRAY[" + sumOf(subject.key()) + ", ", "]")));
     }
 
     void replace(TargetTable table, Digest digest, long moment) throws SQLException {
@@ -204,53 +159,23 @@ final class DigestRow {
                 subject.ids().toArray(Long[]::new));
     }
 
-    /**
-     * Follows {@link #replace}. The writers stay unknown if the table has other keys than the digest.
-     *
-     * @param wasEmpty whether this transaction wrote them all
-     */
-    void noteWriters(TargetTable table, boolean wasEmpty) throws SQLException {
-        String sum = wasEmpty
-                ? "row_count * " + THIS_WRITER
-                : "(SELECT coalesce(sum(%s), 0) FROM %s t HAVING count(*) = d.row_count AND %s = d.key_sum)"
-                        .formatted(WRITER, table.quoted(), sumOf(TargetTable.keyNames(table.view())));
-        connection.execute(
-                "UPDATE %s d SET writer_sum = %s WHERE table_name = %s".formatted(table(), sum, Session.literal(name)));
-    }
-
-    /**
-     * @param written how many rows this transaction has inserted or updated
-     * @param formerWriters the sum of {@link #WRITER} over those that it has updated or deleted
-     */
-    void add(Digest gained, long written, BigDecimal formerWriters, ViewVersion version)
-            throws SQLException, TargetException {
+    void add(Digest gained, ViewVersion version) throws SQLException, TargetException {
         Write write = new Write(
                 "UPDATE " + table()
                         + " SET moment = ?, row_count = row_count + ?, key_sum = key_sum + ?, value_sum = value_sum + ?,"
                         + " column_sums = ARRAY(SELECT had + coalesce(more, 0) FROM unnest(column_sums, ?::numeric[]) sums(had, more)),"
-                        + " writer_sum = writer_sum + ? * " + THIS_WRITER + " - ? WHERE table_name = ?",
-                List.of(
-                        version.moment(),
-                        gained.rows(),
-                        gained.keys(),
-                        gained.values(),
-                        gained.columnsAsText(),
-                        written,
-                        formerWriters,
-                        name),
+                        + " writer_sum = NULL WHERE table_name = ?",
+                List.of(version.moment(), gained.rows(), gained.keys(), gained.values(), gained.columnsAsText(), name),
                 1);
         if (!connection.write(write)) {
             throw ProgressRow.moved();
         }
     }
 
-    private String matches(TableLayout layout, String noted, String found) {
-        return matches(layout, "true", noted, found);
-    }
-
-    private String matches(TableLayout layout, String which, String noted, String found) {
-        return "EXISTS (SELECT FROM %s d, (SELECT count(*) AS n, %s AS total FROM %s t WHERE %s) found WHERE table_name = %s AND row_count = n AND %s = total)"
-                .formatted(table(), found, layout.quoted(), which, Session.literal(name), noted);
+    private boolean matches(TableLayout layout, String which, String noted, String found) throws SQLException {
+        return connection.hasRows(
+                "%s d, (SELECT count(*) AS n, %s AS total FROM %s t WHERE %s) found WHERE table_name = %s AND row_count = n AND %s = total"
+                        .formatted(table(), found, layout.quoted(), which, Session.literal(name), noted));
     }
 
     private static String sumOf(List<String> columns) {

@@ -27,6 +27,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,8 +59,8 @@ public final class PostgresTarget implements Target {
     /** One that the last load has left. The table has no frontier until another load finds none. */
     private volatile @Nullable StrayRow stray;
 
-    /** The version that an unsettled table was last given, by this sink or an earlier one. */
-    private @Nullable ViewVersion settlesAt;
+    /** Whether the claim was made at a cluster version that has the {@link TableGuard}. */
+    private boolean guards;
 
     public PostgresTarget(SinkDef.Table destination, SinkColumns columns, ClusterConfig config, Duration patience) {
         this.destination = destination;
@@ -103,6 +104,7 @@ public final class PostgresTarget implements Target {
             TableSession session = open(TableSession.NAME);
             ProgressRow.Contents found = session.progress().read().orElse(ProgressRow.Contents.NONE);
             Optional<TableLayout> layout = session.layout();
+            List<SinkDef.Destination> relatives = Relatives.of(session, destination);
             if (layout.isPresent()) {
                 TargetTable table = TableSurvey.of(session, layout.get(), found, holder, columns)
                         .table();
@@ -121,7 +123,24 @@ public final class PostgresTarget implements Target {
             return new Inspection(
                     new SinkDef.Table(destination.server(), session.schema(), destination.name()),
                     found.holder(),
-                    layout.isEmpty());
+                    layout.isEmpty(),
+                    relatives);
+        });
+    }
+
+    @Override
+    public void adopt(Consumer<Holder> requireEnded) throws TargetException {
+        var _ = attempt(() -> {
+            TableSession session = open(TableSession.NAME);
+            requireNotes(session);
+            ProgressRow.Contents found = session.progress().lock().orElseThrow(ProgressRow::moved);
+            Optional.ofNullable(found.holder()).ifPresent(requireEnded);
+            TableLayout layout = requireTable(session);
+            return session.patiently(() -> {
+                TableSurvey.adopt(session, layout, found, columns);
+                session.connection().commit();
+                return true;
+            });
         });
     }
 
@@ -155,30 +174,15 @@ public final class PostgresTarget implements Target {
         TableLayout layout = requireTable(session);
         ProgressRow.Contents found = session.progress().read().orElseThrow(ProgressRow::moved);
         TableSurvey survey = TableSurvey.of(session, layout, found, holder, columns);
-        TargetTable table = survey.table();
-        if (survey.isUnsettled()) {
-            var _ = session.patiently(() -> {
-                survey.evidence().noteProvenKeys(table);
-                return true;
-            });
-        }
-        // The view as it was then has just the keys that its sink wrote.
-        boolean isOfThisCluster = found.holder() != null && found.holder().cluster() == holder.cluster();
-        settlesAt = survey.isUnsettled() && isOfThisCluster ? found.shown() : null;
-        Staged begun =
-                settlesAt == null && found.holder() != null && holder.continues(found.holder()) ? found.staged() : null;
+        boolean isShown = survey.shown() != null;
+        boolean ownsRows = isShown || survey.hasRows();
+        guards = TableGuard.isDue();
+        // An empty table gets its guard with its rows.
+        TargetTable table = ownsRows ? guarded(session, survey.table(), survey.writtenKey()) : survey.table();
+        Staged begun = found.holder() != null && holder.continues(found.holder()) ? found.staged() : null;
         Staged staged =
                 begun != null && session.patiently(() -> session.staging().holds(table, begun.rows())) ? begun : null;
-
-        boolean isShown = survey.shown() != null;
-        session.progress()
-                .claim(
-                        holder,
-                        table.layout(),
-                        survey.isUnsettled() ? found.storage() : table.layout().storage(),
-                        isShown || survey.hasRows(),
-                        isShown || (survey.isUnsettled() && survey.writtenAt() != null),
-                        staged != null);
+        session.progress().claim(holder, table.layout(), ownsRows, isShown, staged != null);
         if (staged == null) {
             session.staging().drop();
         }
@@ -187,8 +191,22 @@ public final class PostgresTarget implements Target {
         hold(new Claimed(session, table, holder, permit));
         return new Granted(
                 survey.shown(),
-                settlesAt != null ? new Staged(settlesAt, 0, 0) : staged,
-                table.enforcesKey() || !table.isIndexed());
+                staged,
+                table.keyIndex().enforcesKey() || !table.keyIndex().exists());
+    }
+
+    /** The table as it is with its guard. */
+    private TargetTable guarded(TableSession session, TargetTable table, List<String> writtenKey)
+            throws SQLException, TargetException {
+        if (!guards || !session.guard().install(table, writtenKey)) {
+            return table;
+        }
+        // Whoever else had altered it would pass unseen with the new fingerprint.
+        TableLayout layout = session.layout().orElseThrow(ProgressRow::moved);
+        if (layout.storage() != table.layout().storage()) {
+            throw ProgressRow.moved();
+        }
+        return TargetTable.of(layout, columns);
     }
 
     @Override
@@ -200,8 +218,16 @@ public final class PostgresTarget implements Target {
                     claim.table(),
                     types,
                     session.progress().advance(version, claim.table().layout()));
-            changes.<SQLException>forEach(writer::add);
-            writer.finish(version);
+            try {
+                changes.<SQLException>forEach(writer::add);
+                writer.finish(version);
+            } catch (SQLException e) {
+                if (SqlState.PROGRAM_LIMIT_EXCEEDED.code().equals(e.getSQLState())
+                        && claim.table().keyIndex().mayBecomeHashed()) {
+                    throw new TargetException(TargetException.Kind.DIVERGED, "a key may be too long for its index");
+                }
+                throw e;
+            }
             withholdFrontierIfUnequal(session);
         });
     }
@@ -231,20 +257,17 @@ public final class PostgresTarget implements Target {
         TableSession session = claim.session();
         TableSurvey survey = beginPublishing(claim);
         Digest staged = session.staging().digest(survey.table(), stagedRows);
-        if (survey.isUnsettled()) {
-            survey.evidence().requireKinship(survey.table());
-            if (version.equals(settlesAt)
-                    && survey.evidence().isSettledByStaged(survey.table(), survey.writtenAt() != null)) {
-                // This must outlast a refusal, since the view's history will not.
-                noteStaged(session, survey, staged, version);
-                session.connection().commit(claim.permit());
-                survey = beginPublishing(claim);
-            }
-        }
+        TargetTable table = survey.table();
         session.progress().run(session.progress().advance(version, claim.table().layout()));
-        stray = session.staging().publish(survey, staged).orElse(null);
+        if (guards) {
+            var _ = session.guard().install(table, TargetTable.keyNames(columns));
+        }
+        stray = session.staging()
+                .publish(survey, session.keys().has(Digest.hashOf(survey.writtenKey())), staged)
+                .orElse(null);
         withholdFrontierIfUnequal(session);
-        noteStaged(session, survey, staged, version);
+        session.keys().replace(table.keyHash(), session.staging().quoted() + " t");
+        session.digests().replace(table, staged, version.moment());
         session.staging().drop();
         TargetTable indexed = TargetTable.of(session.layout().orElseThrow(ProgressRow::moved), columns);
         session.connection().commit(claim.permit());
@@ -275,20 +298,14 @@ public final class PostgresTarget implements Target {
                 columns);
     }
 
-    /** Notes the staged rows as those that the sink has written. */
-    private static void noteStaged(TableSession session, TableSurvey survey, Digest staged, ViewVersion version)
-            throws SQLException {
-        TargetTable table = survey.table();
-        session.keys().replace(table.keyHash(), session.staging().quoted() + " t");
-        session.digests().replace(table, staged, version.moment());
-        session.digests().noteWriters(table, !survey.hasRows());
-    }
-
     @Override
     public void verify(boolean isLoaded) throws TargetException {
         Claimed claim = Check.notNull(claimed, "a claim");
         var _ = attempt(() -> {
             claim.session().progress().verify(claim.table().layout(), false);
+            if (guards != TableGuard.isDue()) {
+                throw new TargetException(TargetException.Kind.MOVED, "the table is due to get its trigger");
+            }
             StrayRow left = stray;
             if (left != null && !left.isStillIn(claim.table(), claim.session().connection())) {
                 throw TableAudit.changedByOthers();

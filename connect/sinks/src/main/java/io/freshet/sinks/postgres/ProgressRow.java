@@ -4,7 +4,10 @@ import io.freshet.connect.sinks.Holder;
 import io.freshet.connect.sinks.Staged;
 import io.freshet.connect.sinks.TargetException;
 import io.freshet.connect.sinks.ViewVersion;
+import io.freshet.core.Check;
 import io.freshet.core.Frontier;
+import io.freshet.plan.SinkDef;
+import io.freshet.postgres.server.Session;
 import io.freshet.sinks.postgres.TargetConnection.Write;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -62,6 +65,18 @@ final class ProgressRow {
                 "the table was claimed by another, has lost commits, or was truncated or altered");
     }
 
+    /** Whether a sink has claimed that table and not released it, as far as this role may see. */
+    static boolean isHeld(SinkDef.Table other, TargetConnection connection) throws SQLException {
+        String schema = Check.notNull(other.schema(), "the schema");
+        return connection.holds("has_schema_privilege(" + Session.literal(schema) + ", 'USAGE')")
+                && new ProgressRow(connection, schema, other.name())
+                        .read()
+                        .filter(Contents::isOfThisTable)
+                        .map(Contents::holder)
+                        .filter(holder -> !holder.isReleased())
+                        .isPresent();
+    }
+
     String table() {
         return notes.quoted();
     }
@@ -107,15 +122,27 @@ final class ProgressRow {
      *
      * @param ownsRows false for an empty table that awaits a load, since any rows that it gets until then are somebody else's
      */
-    void claim(
-            Holder holder, TableLayout layout, long storage, boolean ownsRows, boolean keepsShown, boolean keepsStaged)
+    void claim(Holder holder, TableLayout layout, boolean ownsRows, boolean keepsShown, boolean keepsStaged)
             throws SQLException, TargetException {
         run(update(
                 newStamp(),
                 "cluster = ?, sink = ?, epoch = ?, token = ?, storage = ?, written = CASE WHEN ? THEN to_regclass(?) END"
                         + (keepsShown ? "" : ", frontier = NULL") + (keepsStaged ? "" : ", staged_frontier = NULL"),
-                List.of(holder.cluster(), holder.sink(), holder.epoch(), holder.token(), storage, ownsRows, table),
+                List.of(
+                        holder.cluster(),
+                        holder.sink(),
+                        holder.epoch(),
+                        holder.token(),
+                        layout.storage(),
+                        ownsRows,
+                        table),
                 layout));
+    }
+
+    /** For a row that has been locked, whose table's rows count as sinks' from now on. */
+    void adopt() throws SQLException, TargetException {
+        run(update(
+                newStamp(), "frontier = NULL, staged_frontier = NULL, written = to_regclass(?)", List.of(table), null));
     }
 
     void forgetFrontier() throws SQLException, TargetException {

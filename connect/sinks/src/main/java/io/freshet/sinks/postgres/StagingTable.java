@@ -97,21 +97,16 @@ final class StagingTable {
         connection.execute("ANALYZE " + name + "; SET LOCAL enable_nestloop = off; " + SORT_MEMORY);
     }
 
-    boolean isWithin(TargetTable table) throws SQLException {
-        return !connection.hasRows(
-                name + " s WHERE NOT EXISTS (SELECT FROM " + table.quoted() + " t WHERE " + sameText(table) + ")");
-    }
-
-    boolean sharesARowWith(TargetTable table) throws SQLException {
-        return connection.hasRows(table.quoted() + " t, " + name + " s WHERE " + sameText(table));
-    }
-
     /**
      * Makes the table equal to it, but for rows under keys that no sink wrote. If there are any, it gives one.
      * It throws its refusal if nothing may be committed beside them.
+     *
+     * @param isWritten the condition that a sink wrote the key of a row {@code t}
      */
-    Optional<StrayRow> publish(TableSurvey survey, Digest staged) throws SQLException, TargetException {
+    Optional<StrayRow> publish(TableSurvey survey, String isWritten, Digest staged)
+            throws SQLException, TargetException {
         TargetTable table = survey.table();
+        Optional<String> newIndex = table.keyIndex().makeRoomFor(name, connection);
         String match = list(table.key(), " AND ", StagingTable::sameKey);
         String isStaged = "EXISTS (SELECT FROM " + name + " s WHERE " + match + ")";
         String ownRows = table.quoted() + " t";
@@ -119,38 +114,54 @@ final class StagingTable {
         String insert = "INSERT INTO " + table.quoted() + " (" + table.columnNames() + ") SELECT * FROM " + name + " s";
         if (survey.hasRows()) {
             String surplus = table.quoted() + " t WHERE NOT " + isStaged;
-            if (!table.enforcesKey()) {
+            if (!table.keyIndex().enforcesKey()) {
                 surplus = withRepeated(surplus, table);
             }
-            connection.execute("DELETE FROM " + surplus + " AND "
-                    + survey.evidence().written(table.view()).condition());
-            strays = firstOf(surplus, survey);
-            if (strays.isPresent() && (survey.isUnsettled() || !table.isIndexed())) {
+            mend(
+                    table,
+                    "DELETE FROM " + surplus + " AND " + isWritten,
+                    name + " s WHERE " + match + " AND NOT " + sameText(table),
+                    insert + " WHERE NOT EXISTS (SELECT FROM " + table.quoted() + " t WHERE " + match + ")");
+            strays = StrayRow.firstOf(surplus, table, connection);
+            if (strays.isPresent() && !table.keyIndex().exists()) {
                 throw TargetException.refusal(strays.get().refusal());
             }
             ownRows += strays.isPresent() ? " WHERE " + isStaged : "";
-            update(table, match);
-            insert += " WHERE NOT EXISTS (SELECT FROM " + table.quoted() + " t WHERE " + match + ")";
+        } else {
+            connection.execute(insert);
         }
-        connection.execute(insert + "; SET CONSTRAINTS ALL IMMEDIATE");
+        connection.execute("SET CONSTRAINTS ALL IMMEDIATE");
         if (survey.hasRows() || table.mayAlterValues()) {
             requireEqual(Digest.of(ownRows, table, connection), staged);
         }
-        if (!table.isIndexed()) {
-            connection.execute(table.indexDefinition());
+        if (newIndex.isPresent()) {
+            connection.execute(newIndex.get());
         }
         return strays;
     }
 
-    private Optional<StrayRow> firstOf(String rows, TableSurvey survey) throws SQLException, TargetException {
-        String key = list(survey.table().key(), ", ", Column::name);
-        List<StrayRow> found = connection.query(
-                "SELECT ROW(" + key + ")::text, " + StrayRow.IDENTITY + " FROM " + rows + " LIMIT 1",
-                row -> new StrayRow(
-                        TableEvidence.FOREIGN_ROWS + ". One has (" + key + ")=" + row.getString(1), row.getString(2)));
-        String doubt =
-                found.isEmpty() ? "" : survey.evidence().doubt(survey.table().view());
-        return found.stream().findFirst().map(stray -> new StrayRow(stray.refusal() + doubt, stray.identity()));
+    /** @param differing what follows the FROM of an update: the new version {@code s} of each row {@code t} that it must change */
+    private void mend(TargetTable table, String delete, String differing, String insert)
+            throws SQLException, TargetException {
+        String update = "UPDATE " + table.quoted() + " t SET "
+                + list(table.columns(), ", ", column -> column.name() + " = s." + column.name()) + " FROM " + differing;
+        if (table.isWrittenAtOnce()) {
+            String all = "WITH deleted AS (%s RETURNING 1), updated AS (%s AND %s RETURNING 1) %s AND %s"
+                    .formatted(
+                            delete,
+                            update,
+                            ChangeStatements.after(List.of("deleted")),
+                            insert,
+                            ChangeStatements.after(List.of("deleted", "updated")));
+            // Rebuilding an index suspends the keys that refer to it, which had better see the deletes.
+            if (connection.conflictOf(all).isEmpty()
+                    || (table.layout().refersToItself() && IndexRebuild.around(all, differing, table, connection))) {
+                return;
+            }
+        }
+        connection.execute(delete);
+        update(table, update, differing);
+        connection.execute(insert);
     }
 
     /** These rows {@code t}, and each further one with a key. Without an index that refuses it, somebody may have added one. */
@@ -161,10 +172,7 @@ final class StagingTable {
     }
 
     /** An index checks row by row. So rows trade the values of a unique column only if they, or the index, are taken out and put back. */
-    private void update(TargetTable table, String match) throws SQLException, TargetException {
-        String differing = name + " s WHERE " + match + " AND NOT " + sameText(table);
-        String update = "UPDATE " + table.quoted() + " t SET "
-                + list(table.columns(), ", ", column -> column.name() + " = s." + column.name()) + " FROM " + differing;
+    private void update(TargetTable table, String update, String differing) throws SQLException, TargetException {
         if (table.otherIndexes().isEmpty()) {
             connection.execute(update);
             return;

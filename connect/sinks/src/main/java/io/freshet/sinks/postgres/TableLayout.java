@@ -11,15 +11,17 @@ import java.util.Optional;
  * A table as the server's catalog has it, whatever view it is meant for.
  *
  * @param storage changes when the table or one of its partitions is truncated, rewritten or made again
- * @param fingerprint changes with that, and with its columns, unique indexes and children
+ * @param fingerprint changes with that, and with its columns, unique indexes, children and triggers, which foreign keys have too
  * @param partitionKey the columns by which it or a partition is partitioned, with an empty name for an expression
  * @param isLogged whether it and all its partitions are ordinary or partitioned tables, and none is unlogged
  * @param hasHeirs whether a table other than a partition inherits from it
  * @param hasRules whether it has any
- * @param hasTriggers whether it has any but those of constraints
- * @param watchesDeletes whether a delete fires any, as for a foreign key that refers to it
+ * @param hasTriggers whether it has any but those of constraints and the {@link TableGuard}
+ * @param isReferredTo whether a foreign key refers to it or to a partition
+ * @param refersToItself whether one of those is its own
  * @param isFullyIdentified whether its replica identity is the whole row
  * @param isOwned whether the role may alter it
+ * @param mayBeGuarded whether the role may make triggers on it and on its partitions
  */
 record TableLayout(
         String schema,
@@ -33,10 +35,12 @@ record TableLayout(
         boolean hasHeirs,
         boolean hasRules,
         boolean hasTriggers,
-        boolean watchesDeletes,
+        boolean isReferredTo,
+        boolean refersToItself,
         boolean isFullyIdentified,
         boolean isOwned,
-        boolean isWritable) {
+        boolean isWritable,
+        boolean mayBeGuarded) {
     private static final String STORAGE_OF_T =
             "coalesce(pg_relation_filenode(t)::int8, (SELECT sum(pg_relation_filenode(relid)::int8)::int8 FROM pg_partition_tree(t)), 0)";
 
@@ -44,10 +48,11 @@ record TableLayout(
     static final String FINGERPRINT = "(SELECT hashtextextended(concat(t::oid, ' ', " + STORAGE_OF_T + """
             , ARRAY(SELECT (attname, atttypid, atttypmod, attcollation, attnotnull) FROM pg_attribute WHERE attrelid = t AND attnum > 0 ORDER BY attnum),
             ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = t AND indisvalid AND (indisunique OR indisexclusion) ORDER BY 1),
+            ARRAY(SELECT (oid, tgenabled) FROM pg_trigger WHERE tgrelid = ANY (t::oid || ARRAY(SELECT relid::oid FROM pg_partition_tree(t))) ORDER BY oid),
             ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = t ORDER BY 1)) COLLATE "C", 0) FROM to_regclass(?) t)""";
 
     /** The table that is its parameter, and all its partitions. */
-    private static final String TREE =
+    static final String TREE =
             "WITH root AS (SELECT to_regclass(?) AS t), tree AS (SELECT t AS relid FROM root UNION SELECT relid FROM root, pg_partition_tree(t)) ";
 
     /**
@@ -107,10 +112,12 @@ record TableLayout(
                             CROSS JOIN unnest(partattrs::int2[]) part LEFT JOIN pg_attribute ON attrelid = relid AND attnum = part),
                         (SELECT bool_and(relkind IN ('r', 'p') AND relpersistence = 'p') FROM tree JOIN pg_class ON oid = relid),
                         relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = t), relhasrules,
-                        EXISTS (SELECT FROM tree JOIN pg_trigger ON tgrelid = relid AND NOT tgisinternal),
-                        EXISTS (SELECT FROM tree JOIN pg_trigger ON tgrelid = relid AND tgtype & 8 <> 0),
+                        EXISTS (SELECT FROM tree JOIN pg_trigger ON tgrelid = relid AND NOT tgisinternal AND NOT starts_with(tgname, ?)),
+                        EXISTS (SELECT FROM tree JOIN pg_constraint ON confrelid = relid),
+                        EXISTS (SELECT FROM tree JOIN pg_constraint ON confrelid = relid AND conrelid IN (SELECT relid FROM tree)),
                         relreplident = 'f', pg_has_role(relowner, 'USAGE'), has_schema_privilege(relnamespace, 'CREATE')
-                            AND (SELECT bool_and(has_table_privilege(t, needed)) FROM unnest(ARRAY['SELECT', 'INSERT', 'UPDATE', 'DELETE']) needed)
+                            AND (SELECT bool_and(has_table_privilege(t, needed)) FROM unnest(ARRAY['SELECT', 'INSERT', 'UPDATE', 'DELETE']) needed),
+                        (SELECT bool_and(has_table_privilege(relid, 'TRIGGER')) FROM tree)
                         FROM root JOIN pg_class ON oid = t""",
                         row -> new TableLayout(
                                 schema,
@@ -127,8 +134,11 @@ record TableLayout(
                                 row.getBoolean(7),
                                 row.getBoolean(8),
                                 row.getBoolean(9),
-                                row.getBoolean(10)),
-                        table)
+                                row.getBoolean(10),
+                                row.getBoolean(11),
+                                row.getBoolean(12)),
+                        table,
+                        TableGuard.NAME)
                 .stream()
                 .findFirst();
     }
@@ -204,6 +214,10 @@ record TableLayout(
         if (!isWritable) {
             throw TargetException.refusal(
                     "the role needs SELECT, INSERT, UPDATE and DELETE on it, and CREATE on its schema");
+        }
+        if (!mayBeGuarded && TableGuard.isDue()) {
+            throw TargetException.refusal(
+                    "the role needs TRIGGER on it and on each partition, to keep others from changing the view's columns");
         }
         if (hasHeirs) {
             throw TargetException.refusal(

@@ -6,8 +6,9 @@ import io.freshet.plan.SinkDef;
 import io.freshet.runtime.config.ClusterConfig;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Optional;
 
-/** Ends a sink's hold on its table. It leaves the table itself alone, so no lock on that holds it up. */
+/** Ends a sink's hold on its table. No lock on the table holds it up. */
 public final class TableRelease {
     @FunctionalInterface
     private interface Errand {
@@ -22,6 +23,26 @@ public final class TableRelease {
             run(session, table, released);
             return true;
         });
+    }
+
+    /** Removes the guard of a sink that has been dropped, unless another has claimed the table. */
+    public static void leave(SinkDef.Table table, Holder dropped, ClusterConfig config, Duration patience)
+            throws TargetException {
+        var _ = TableGuard.isDue()
+                && inSession(table, config, patience, session -> {
+                    if (isNoOthers(session.progress().read(), dropped)
+                            && isNoOthers(session.progress().lock(), dropped)) {
+                        session.guard().remove();
+                        session.connection().commit();
+                    }
+                    return true;
+                });
+    }
+
+    /** The progress may have been deleted, and a release then stores no sink. */
+    private static boolean isNoOthers(Optional<ProgressRow.Contents> found, Holder dropped) {
+        return found.map(ProgressRow.Contents::holder).stream()
+                .allMatch(last -> last.sink() == 0 || dropped.continues(last));
     }
 
     /** Whether a sink with another table of progress is writing the table, so that no release by this role would wait for it. */

@@ -64,6 +64,19 @@ record TableSession(
                 AND (NOT ? OR pid IN (SELECT pid FROM pg_locks WHERE relation = to_regclass(?)))""", _ -> true, prefixOf(table), nameOf(table, holder), connection.isPooled(), progress.table());
     }
 
+    String quoted() {
+        return TargetTable.quoted(schema, name);
+    }
+
+    TableGuard guard() {
+        return new TableGuard(this);
+    }
+
+    /** Waits for the table's other writers, and keeps them out until the transaction ends. */
+    void excludeWriters() throws SQLException {
+        connection.execute("LOCK TABLE " + quoted() + " IN SHARE ROW EXCLUSIVE MODE");
+    }
+
     Optional<TableLayout> layout() throws SQLException {
         return TableLayout.read(schema, name, connection);
     }
@@ -79,7 +92,7 @@ record TableSession(
 
     /** The table's size and its load's. */
     private long bytes() throws SQLException {
-        String table = TargetTable.quoted(schema, name);
+        String table = quoted();
         return connection
                 .query("""
                 SELECT sum(pg_table_size(relation)) FROM (SELECT to_regclass(?) UNION SELECT to_regclass(?)

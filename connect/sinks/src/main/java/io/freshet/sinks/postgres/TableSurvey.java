@@ -3,7 +3,6 @@ package io.freshet.sinks.postgres;
 import io.freshet.connect.sinks.Holder;
 import io.freshet.connect.sinks.SinkColumns;
 import io.freshet.connect.sinks.Survey;
-import io.freshet.connect.sinks.Survey.Authorship;
 import io.freshet.connect.sinks.TargetException;
 import io.freshet.connect.sinks.ViewVersion;
 import io.freshet.plan.ColumnDef;
@@ -18,16 +17,10 @@ import org.jspecify.annotations.Nullable;
  * The one inspection of a table: whose its rows are, whether they are as they were left, and whether it can hold the view.
  *
  * @param shown the version that the holder goes on from, or null if it must load
- * @param writtenAt the version that this sink last gave the table, if its progress still says so
- * @param isUnsettled as {@link Authorship#UNSETTLED}
+ * @param writtenKey the columns of which the written keys are
  */
 record TableSurvey(
-        TargetTable table,
-        boolean hasRows,
-        @Nullable ViewVersion shown,
-        @Nullable ViewVersion writtenAt,
-        boolean isUnsettled,
-        TableEvidence evidence) {
+        TargetTable table, boolean hasRows, @Nullable ViewVersion shown, List<String> writtenKey) {
     /**
      * Refuses a table that this holder may not write. It adapts one that a sink has made to the view, within the open transaction.
      *
@@ -40,13 +33,13 @@ record TableSurvey(
         // Reading it keeps any other table from taking its name until the transaction ends.
         boolean hasRows = session.connection().hasRows(layout.quoted());
         DigestRow.Contents digest = session.digests().read().orElse(null);
-        TableEvidence evidence = new TableEvidence(session, layout, found, digest);
-        Survey survey = session.patiently(() -> evidence.survey(holder, hasRows, view));
-        ViewVersion shown = survey.admit(holder, TableEvidence.FOREIGN_ROWS);
+        TableRecords records = new TableRecords(session, layout, found, digest);
+        Survey survey = session.patiently(() -> records.survey(holder, hasRows));
+        ViewVersion shown = survey.admit(holder, TableRecords.REFUSAL);
         TargetTable table =
                 TargetTable.of(found.isOfThisTable() ? adapted(session, layout, digest, view) : layout, view);
         // Only a load builds the index, and without it nothing would refuse a second row with a key.
-        boolean goesOn = table.isIndexed()
+        boolean goesOn = table.keyIndex().exists()
                 && digest != null
                 && digest.subject().equals(DigestRow.Subject.of(table))
                 && session.keys().exists();
@@ -54,9 +47,20 @@ record TableSurvey(
                 table,
                 hasRows,
                 goesOn ? shown : null,
-                hasRows && survey.isOf(holder) ? found.shown() : null,
-                survey.authorship() == Authorship.UNSETTLED,
-                evidence);
+                hasRows && digest != null ? digest.subject().key() : TargetTable.keyNames(view));
+    }
+
+    /** Records every row that the table has as a sink's, within the open transaction, which has locked the progress. */
+    static void adopt(TableSession session, TableLayout layout, ProgressRow.Contents found, SinkColumns view)
+            throws SQLException, TargetException {
+        layout.requireUsable();
+        session.excludeWriters();
+        TargetTable table =
+                TargetTable.of(adapted(session, layout, session.digests().read().orElse(null), view), view);
+        String rows = table.quoted() + " t";
+        session.keys().replace(table.keyHash(), rows);
+        session.digests().replace(table, Digest.of(rows, table, session.connection()), found.moment());
+        session.progress().adopt();
     }
 
     /** Drops the index of an earlier key, and gives a table that looks as a sink makes them the types that its view has come to have. */
@@ -65,7 +69,7 @@ record TableSurvey(
             throws SQLException, TargetException {
         List<String> statements = new ArrayList<>();
         List<String> retyped = new ArrayList<>();
-        TargetTable.formerKeysIn(layout, view)
+        KeyIndex.formerIn(layout, view)
                 .forEach(index -> statements.add("DROP INDEX " + TargetTable.quoted(layout.schema(), index.name())));
         if (layout.isFullyIdentified() && layout.indexes().stream().anyMatch(index -> !index.isConstraint())) {
             for (ColumnDef column : view.all()) {
@@ -90,7 +94,7 @@ record TableSurvey(
                 : null;
         return session.patiently(() -> {
             if (hash != null) {
-                session.connection().execute("LOCK TABLE " + layout.quoted() + " IN SHARE ROW EXCLUSIVE MODE");
+                session.excludeWriters();
             }
             boolean isAllWritten = hash != null && !session.keys().lacksARow(hash);
             // What the server refuses, as when a view depends on the column, holds the sink up only once it matters.

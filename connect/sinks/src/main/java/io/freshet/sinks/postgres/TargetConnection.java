@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 import org.postgresql.PGConnection;
@@ -32,18 +33,24 @@ import org.postgresql.copy.CopyIn;
 
 /** A session of the target's server. Any thread may close it. */
 final class TargetConnection {
-    /** Values must be read as Freshet writes them, no policy may hide a row, and a paused holder must not keep its locks. */
-    private static final List<Setting> SETTINGS = List.of(
+    /** Values must be read as Freshet writes them, and have the same text for every digest. */
+    private static final List<Setting> FORMATS = List.of(
             new Setting("IntervalStyle", "postgres"),
             new Setting("lc_monetary", "C"),
-            new Setting("array_nulls", "on"),
             new Setting("extra_float_digits", "3"),
             new Setting("bytea_output", "hex"),
-            new Setting("row_security", "off"),
-            new Setting("standard_conforming_strings", "on"),
-            new Setting("jit", "off"),
-            new Setting("statement_timeout", "0"),
-            new Setting("idle_in_transaction_session_timeout", "30s"));
+            new Setting("standard_conforming_strings", "on"));
+
+    /** No policy may hide a row, and a paused holder must not keep its locks. */
+    private static final List<Setting> SETTINGS = Stream.concat(
+                    FORMATS.stream(),
+                    Stream.of(
+                            new Setting("array_nulls", "on"),
+                            new Setting("row_security", "off"),
+                            new Setting("jit", "off"),
+                            new Setting("statement_timeout", "0"),
+                            new Setting("idle_in_transaction_session_timeout", "30s")))
+            .toList();
 
     private static final String AT_LOGIN = " -c default_transaction_isolation=read\\ committed"
             + SETTINGS.stream()
@@ -58,6 +65,16 @@ final class TargetConnection {
                     .map(each -> "; SET LOCAL " + each.name() + " = '" + each.value() + "'")
                     .collect(joining());
 
+    /** The clauses that let a function in another's session take the hashes that this one would. */
+    static final String FOR_FUNCTIONS = " SET " + ZONE + " SET DateStyle = 'ISO'"
+            + FORMATS.stream()
+                    .map(each -> " SET " + each.name() + " = '" + each.value() + "'")
+                    .collect(joining());
+
+    /** A load is one transaction, however long. Earlier servers would refuse a login that names the setting. */
+    private static final String NO_TRANSACTION_TIMEOUT = "transaction_timeout = 0";
+
+    private static final int FIRST_VERSION_WITH_TRANSACTION_TIMEOUT = 17;
     private static final int OLDEST_VERSION = 15;
     private static final String EXCLUSION_VIOLATION = "23P01";
 
@@ -83,6 +100,7 @@ final class TargetConnection {
     /** Whether each transaction may get another session, as from PgBouncer. Then it leaves nothing in one, and counts on nothing there. */
     private final boolean isPooled;
 
+    private final boolean hasTransactionTimeout;
     private boolean isInTransaction;
 
     /** Statements run in a transaction until {@link #commit}. */
@@ -94,9 +112,12 @@ final class TargetConnection {
         properties.setProperty("assumeMinServerVersion", "10");
         properties.setProperty("tcpKeepAlive", "true");
         properties.setProperty("socketTimeout", Long.toString(patience.toSeconds()));
+        properties.setProperty("socketFactory", TimedSockets.class.getName());
         connection = Objects.requireNonNull(new Driver().connect(Urls.jdbcUrl(server), properties));
         this.patience = patience;
-        if (connection.getMetaData().getDatabaseMajorVersion() < OLDEST_VERSION) {
+        int version = connection.getMetaData().getDatabaseMajorVersion();
+        hasTransactionTimeout = version >= FIRST_VERSION_WITH_TRANSACTION_TIMEOUT;
+        if (version < OLDEST_VERSION) {
             connection.close();
             throw new SQLException("a sink needs PostgreSQL " + OLDEST_VERSION + " or later");
         }
@@ -110,7 +131,7 @@ final class TargetConnection {
                 // Another client's statement may have the name that the driver would give its own.
                 driver.setPrepareThreshold(0);
             } else {
-                statement.execute("SET " + ZONE);
+                statement.execute("SET " + ZONE + (hasTransactionTimeout ? "; SET " + NO_TRANSACTION_TIMEOUT : ""));
             }
             connection.setAutoCommit(false);
         } catch (SQLException e) {
@@ -161,11 +182,6 @@ final class TargetConnection {
     /** @param rows what follows FROM in a query */
     boolean hasRows(String rows) throws SQLException {
         return !query("SELECT FROM " + rows + " LIMIT 1", _ -> true).isEmpty();
-    }
-
-    /** Whether two of these rows have the same hash. */
-    boolean repeats(String hash, String rows) throws SQLException {
-        return hasRows(rows + " HAVING count(DISTINCT " + hash + ") < count(*)");
     }
 
     boolean holds(String condition) throws SQLException {
@@ -281,7 +297,7 @@ final class TargetConnection {
     private void begin() throws SQLException {
         if (isPooled && !isInTransaction) {
             isInTransaction = true;
-            execute(AT_BEGIN);
+            execute(AT_BEGIN + (hasTransactionTimeout ? "; SET LOCAL " + NO_TRANSACTION_TIMEOUT : ""));
         }
     }
 

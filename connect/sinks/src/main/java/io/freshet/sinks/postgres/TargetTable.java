@@ -14,10 +14,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * A table that can hold a sink's view.
@@ -25,9 +22,6 @@ import java.util.stream.Stream;
  * @param columns one for each of the view's, in the view's order. The table may have more.
  */
 record TargetTable(TableLayout layout, SinkColumns view, List<Column> columns) {
-    /** That of an index that a sink has made. */
-    private static final String INDEX_PREFIX = "freshet_key_";
-
     /**
      * @param name as SQL
      * @param type as SQL, without a modifier or a domain
@@ -90,17 +84,10 @@ record TargetTable(TableLayout layout, SinkColumns view, List<Column> columns) {
         return columns.stream().map(each).collect(joining(separator));
     }
 
-    /** The indexes that a sink with another key has made. */
-    static List<Index> formerKeysIn(TableLayout layout, SinkColumns view) {
-        return layout.indexes().stream()
-                .filter(index -> index.name().startsWith(INDEX_PREFIX) && index.isWhole() && !isOnKey(index, view))
-                .toList();
-    }
-
     /** Refuses a table with an index that a sink of 0.4.0 has made for another key. Its name doesn't show that it may be dropped. */
     void requireNoFormerKey() throws TargetException {
         for (Index index : otherIndexes()) {
-            if (!isIndexed() && index.takesNullsAsEqual() && !index.isConstraint()) {
+            if (!keyIndex().exists() && index.takesNullsAsEqual() && !index.isConstraint()) {
                 throw refusal(
                         "its unique index " + Session.identifier(index.name()) + " is that of another key: drop it");
             }
@@ -124,15 +111,8 @@ record TargetTable(TableLayout layout, SinkColumns view, List<Column> columns) {
         return list(columns, ", ", Column::name);
     }
 
-    /** Whether the key has a unique index. */
-    boolean isIndexed() {
-        return keyIndexes().findAny().isPresent();
-    }
-
-    /** Whether that also refuses a second key with nulls in it. */
-    boolean enforcesKey() {
-        return keyIndexes()
-                .anyMatch(index -> index.takesNullsAsEqual() || key().stream().allMatch(Column::notNull));
+    KeyIndex keyIndex() {
+        return new KeyIndex(this);
     }
 
     /** Those that can refuse two of the view's rows, though their keys differ. */
@@ -140,13 +120,22 @@ record TargetTable(TableLayout layout, SinkColumns view, List<Column> columns) {
         return layout.indexes().stream()
                 .filter(index -> !index.columns().containsAll(keyNames(view)))
                 .filter(index -> index.columns().stream().anyMatch(column -> column.isEmpty() || isOfView(column)))
-                .filter(index -> !formerKeysIn(layout, view).contains(index))
+                .filter(index -> !KeyIndex.formerIn(layout, view).contains(index))
+                .filter(index -> keyIndex().all().noneMatch(index::equals))
                 .toList();
     }
 
     /** Whether nothing comes of deleting a row and inserting it again. */
     boolean mayRewriteRows() {
-        return !layout.hasRules() && !layout.hasTriggers() && !layout.watchesDeletes();
+        return !layout.hasRules() && !layout.hasTriggers() && !layout.isReferredTo();
+    }
+
+    /**
+     * Whether all of a transaction's changes must be one statement. A foreign key acts at the end of each, and must meet no state but the
+     * view's. Rules allow no such statement.
+     */
+    boolean isWrittenAtOnce() {
+        return layout.isReferredTo() && !layout.hasRules();
     }
 
     /** Whether it may store something else than it is given. */
@@ -171,19 +160,10 @@ record TargetTable(TableLayout layout, SinkColumns view, List<Column> columns) {
     /** What must begin a transaction that changes rows. Until that ends, no other table can take its name. */
     List<String> preamble() {
         String lock = "LOCK TABLE ONLY " + quoted() + " IN ACCESS SHARE MODE";
-        return otherIndexes().stream().anyMatch(Index::isDeferrable)
-                ? List.of(lock, "SET CONSTRAINTS ALL DEFERRED")
-                : List.of(lock);
-    }
-
-    String indexDefinition() {
-        return indexDefinition(
-                INDEX_PREFIX + "%016x ".formatted(ThreadLocalRandom.current().nextLong()));
-    }
-
-    private String indexDefinition(String name) {
-        return "CREATE UNIQUE INDEX " + name + "ON " + quoted() + " (" + list(key(), ", ", Column::name)
-                + ") NULLS NOT DISTINCT";
+        String pass = TableGuard.pass(quoted());
+        return layout.isReferredTo() || otherIndexes().stream().anyMatch(Index::isDeferrable)
+                ? List.of(lock, pass, "SET CONSTRAINTS ALL DEFERRED")
+                : List.of(lock, pass);
     }
 
     private void requireLoadable() throws TargetException {
@@ -194,24 +174,17 @@ record TargetTable(TableLayout layout, SinkColumns view, List<Column> columns) {
             throw refusal("its column " + Session.identifier(unfilled.get().name())
                     + " is NOT NULL, but has no default and is not in the view");
         }
-        if (!isIndexed() && !keyNames(view).containsAll(layout.partitionKey())) {
+        if (!keyIndex().exists() && !keyNames(view).containsAll(layout.partitionKey())) {
             throw refusal("it is partitioned by something outside the key, which so can't have a unique index");
         }
-        if (!isIndexed() && !layout.isOwned()) {
-            throw refusal("its key has no unique index, and only its owner may make one: " + indexDefinition(""));
+        if (!keyIndex().exists() && !layout.isOwned()) {
+            throw refusal("its key has no unique index, and only its owner may make one: "
+                    + keyIndex().suggestion());
         }
     }
 
     private boolean isOfView(String column) {
         return ColumnDef.indexOf(view.all(), column) >= 0;
-    }
-
-    private Stream<Index> keyIndexes() {
-        return layout.indexes().stream().filter(index -> index.isWhole() && isOnKey(index, view));
-    }
-
-    private static boolean isOnKey(Index index, SinkColumns view) {
-        return Set.copyOf(index.columns()).equals(Set.copyOf(keyNames(view)));
     }
 
     static List<String> keyNames(SinkColumns view) {

@@ -31,9 +31,12 @@ final class WrittenKeys {
 
     /** The condition that it has this hash. */
     String has(String hash) throws SQLException {
-        return exists()
-                ? "EXISTS (SELECT FROM " + notes.quoted() + " written WHERE written.k = " + hash + ")"
-                : "false";
+        return exists() ? wouldHave(hash) : "false";
+    }
+
+    /** The same for a later time, when it exists. */
+    String wouldHave(String hash) {
+        return "EXISTS (SELECT FROM " + notes.quoted() + " written WHERE written.k = " + hash + ")";
     }
 
     /** Whether the target has a row that it lacks, by this hash of a row {@code t}. */

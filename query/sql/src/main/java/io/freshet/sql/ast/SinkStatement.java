@@ -37,7 +37,8 @@ public record SinkStatement(String name, Action action) implements Statement.Unb
             boolean ifNotExists, Name view, Into into, Map<String, String> options, List<String> key, boolean stopped)
             implements Action {}
 
-    public record Start() implements Action {}
+    /** START, or ADOPT, which first makes all rows of the target count as the sink's. */
+    public record Start(boolean adopts) implements Action {}
 
     public record Stop() implements Action {}
 

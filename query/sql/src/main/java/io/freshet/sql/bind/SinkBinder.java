@@ -43,7 +43,10 @@ final class SinkBinder {
                                 List.of(new CatalogChange.AlterSink(sink.with(sink.destination(), SinkDef.STOPPED))),
                                 List.of())
                 : new Bound.StartSink(
-                        sink, catalog.viewOfRelation(sink.relation()).orElseThrow(), context.afterPremises(List.of()));
+                        sink,
+                        catalog.viewOfRelation(sink.relation()).orElseThrow(),
+                        statement.action() instanceof SinkStatement.Start(boolean adopts) && adopts,
+                        context.afterPremises(List.of()));
     }
 
     private Bound create(SinkStatement statement, SinkStatement.Create create) {

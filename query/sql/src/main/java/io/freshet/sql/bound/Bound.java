@@ -171,7 +171,7 @@ public sealed interface Bound {
     record CreateSink(long id, String name, ViewDef view, SinkStatement.Create statement, List<CatalogChange> premises)
             implements ManageSink {}
 
-    record StartSink(SinkDef sink, ViewDef view, List<CatalogChange> premises) implements ManageSink {}
+    record StartSink(SinkDef sink, ViewDef view, boolean adopts, List<CatalogChange> premises) implements ManageSink {}
 
     /** The data's fields go to these columns of the table, and the others take their defaults. */
     record CopyIn(TableDef table, List<Integer> columns, List<CopyOption> options) implements Bound {}

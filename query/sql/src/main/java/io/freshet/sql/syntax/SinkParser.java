@@ -34,8 +34,11 @@ final class SinkParser {
         if (in.accept("stop")) {
             return new SinkStatement(name, new SinkStatement.Stop());
         }
-        in.expect("start");
-        return new SinkStatement(name, new SinkStatement.Start());
+        boolean adopts = in.accept("adopt");
+        if (!adopts) {
+            in.expect("start");
+        }
+        return new SinkStatement(name, new SinkStatement.Start(adopts));
     }
 
     private SinkStatement.Create creation(boolean ifNotExists) {

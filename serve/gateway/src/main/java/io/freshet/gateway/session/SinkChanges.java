@@ -1,6 +1,8 @@
 package io.freshet.gateway.session;
 
 import io.freshet.connect.sinks.SinkAdmin;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Job;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
@@ -9,11 +11,18 @@ import io.freshet.sql.bound.Bound;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/** Runs CREATE SINK and ALTER SINK ... START. Each asks the target, and then is DDL like any other. */
+/** Runs CREATE SINK and ALTER SINK ... START or ADOPT. Each asks the target, and then is DDL like any other. */
 record SinkChanges(Session session) {
     CompletableFuture<Result> run(Job job, Bound.ManageSink bound, Catalog catalog) {
         String tag = bound instanceof Bound.CreateSink ? "CREATE SINK" : "ALTER SINK";
         session.transactions.current().checkWritable(tag);
+        if (bound instanceof Bound.StartSink start
+                && start.adopts()
+                && !session.transactions.current().isSingleStatement()) {
+            // No rollback could undo it in the target.
+            throw new SqlException(
+                    SqlState.ACTIVE_SQL_TRANSACTION, "ALTER SINK ... ADOPT cannot run inside a transaction block");
+        }
         session.rerun.noteWrite();
         SinkAdmin admin = session.cluster.sinkAdmin();
         return job.<CatalogChange>offload(() -> switch (bound) {

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The sinks that a transaction stops or drops. Its client is answered only once they can write no more. */
 final class EndedSinks {
@@ -25,6 +26,8 @@ final class EndedSinks {
     private final Catalog own;
     private final List<CatalogChange> changes;
     private final DroppedNames named;
+    /** The stopped sinks that it drops. They have no run to end, but their targets must be told. */
+    private final List<SinkDef> idle;
 
     /**
      * Made before the commit.
@@ -38,6 +41,12 @@ final class EndedSinks {
         this.own = own;
         this.changes = committing.catalogChanges();
         this.named = committing.droppedNames();
+        this.idle = changes.stream()
+                .flatMap(change -> change.endedSink().stream())
+                .filter(sink -> own.sink(sink).isEmpty())
+                .flatMap(sink -> cluster.catalog().sink(sink).stream())
+                .filter(SinkDef::isStopped)
+                .toList();
     }
 
     /** Called after the commit. No cancel ends the wait, since the client would take that for success. */
@@ -52,14 +61,16 @@ final class EndedSinks {
         }
         UnfinishedRuns unfinished = cluster.sinkAdmin().endings().unfinished();
 
-        return Futures.all(unfinished
-                        .records()
-                        .filter(each -> ended.contains(each.run().id())
-                                || each.dropped().stream().anyMatch(named::mayMean))
-                        .map(UnfinishedRun::run)
-                        .distinct()
-                        .map(this::awaitEnd)
-                        .toList())
+        List<SinkDef> runs = unfinished
+                .records()
+                .filter(each -> ended.contains(each.run().id())
+                        || each.dropped().stream().anyMatch(named::mayMean))
+                .map(UnfinishedRun::run)
+                .distinct()
+                .toList();
+        Stream<SinkDef> others = idle.stream().filter(sink -> runs.stream().noneMatch(run -> run.id() == sink.id()));
+        return Futures.all(
+                        Stream.concat(runs.stream(), others).map(this::awaitEnd).toList())
                 .thenApply(_ -> Done.DONE);
     }
 
@@ -71,10 +82,11 @@ final class EndedSinks {
             switch (found) {
                 case RELEASED -> {}
                 case QUIET ->
-                    warnings.accept(new SqlError(
-                            SqlState.WARNING,
-                            ended + "its target could not be told",
-                            "No commit is on its way, but the target may keep an unfinished load."));
+                    warnings.accept(
+                            new SqlError(
+                                    SqlState.WARNING,
+                                    ended + "its target could not be told",
+                                    "No commit is on its way, but the target may keep an unfinished load, and a table its trigger freshet_guard."));
                 case IN_DOUBT ->
                     throw new SqlError(
                                     SqlState.STATEMENT_COMPLETION_UNKNOWN,

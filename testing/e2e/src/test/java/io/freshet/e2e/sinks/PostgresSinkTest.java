@@ -153,10 +153,10 @@ class PostgresSinkTest {
     @Test
     void repairsATableThatWasChangedUnderIt() throws Exception {
         createSink("meddled", 10);
-        target("DELETE FROM meddled WHERE k IN (1, 2)");
+        meddle("DELETE FROM meddled WHERE k IN (1, 2)");
         trial.sql("UPDATE orders.meddled SET v = 'new' WHERE id = 1");
         awaitEqual("meddled");
-        target("INSERT INTO meddled VALUES (11, 'stray'), (12, 'stray')");
+        meddle("INSERT INTO meddled VALUES (11, 'stray'), (12, 'stray')");
         trial.sql("INSERT INTO orders.meddled VALUES (11, 11, 'own')");
         trial.awaitReason("meddled", "(\"k\")=(12)");
         eventually(() -> assertThat(target("SELECT v FROM meddled WHERE k > 10 ORDER BY k"))
@@ -169,8 +169,13 @@ class PostgresSinkTest {
         awaitEqual("meddled");
         target("DROP TABLE meddled");
         awaitEqual("meddled");
-        target("DELETE FROM meddled WHERE k = 3", "VACUUM FULL meddled");
+        meddle("DELETE FROM meddled WHERE k = 3");
+        target("VACUUM FULL meddled");
         awaitEqual("meddled");
+    }
+
+    private static void meddle(String edit) throws SQLException {
+        target(SinkTrial.forced("meddled", edit));
     }
 
     @Test

@@ -61,6 +61,12 @@ record SinkTrial(TestCluster cluster) {
         assertion.check();
     }
 
+    /** Changes a sink's table as its owner can, past the guard and without a trace in the catalog. */
+    static String forced(String table, String edit) {
+        return "ALTER TABLE %1$s DISABLE TRIGGER freshet_guard; %2$s; ALTER TABLE %1$s ENABLE ALWAYS TRIGGER freshet_guard"
+                .formatted(table, edit);
+    }
+
     /** The first column of the last statement's rows. */
     static List<String> run(Connection connection, String... statements) throws SQLException {
         List<String> rows = new ArrayList<>();
@@ -204,7 +210,11 @@ record SinkTrial(TestCluster cluster) {
     }
 
     void assertRefused(String state, String message, String... statements) {
-        assertThatThrownBy(() -> sql(statements))
+        assertFails(state, message, () -> sql(statements));
+    }
+
+    static void assertFails(String state, String message, Assertion action) {
+        assertThatThrownBy(action::check)
                 .hasMessageContaining(message)
                 .isInstanceOfSatisfying(
                         SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo(state));

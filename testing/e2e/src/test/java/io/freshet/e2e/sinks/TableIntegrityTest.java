@@ -1,6 +1,7 @@
 package io.freshet.e2e.sinks;
 
 import static io.freshet.e2e.sinks.SinkTrial.eventually;
+import static io.freshet.e2e.sinks.SinkTrial.forced;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.e2e.TestCluster;
@@ -8,6 +9,7 @@ import io.freshet.servers.PostgresServer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
@@ -22,23 +24,23 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sink is current only while its table equals its view, and deletes no rows but from a table that is its own. */
 class TableIntegrityTest {
-    /** What leaves no row but the sink's, or none at all. */
+    /** What leaves no row but those of the digest, or none at all. */
     private static final List<String> LOSSES = List.of(
-            "DELETE FROM %1$s WHERE k %% 5 = 1",
-            "DELETE FROM %1$s",
             "TRUNCATE %1$s",
             "DROP TABLE %1$s",
             "VACUUM FULL %1$s",
             "ALTER TABLE %1$s DROP v; ALTER TABLE %1$s ADD v text",
             "ALTER TABLE %1$s ALTER k TYPE bigint",
             "DELETE FROM freshet_progress WHERE table_name = '%1$s'",
-            "DELETE FROM freshet_digests WHERE table_name = '%1$s'",
             "CREATE TABLE twin AS TABLE %1$s; DROP TABLE %1$s; ALTER TABLE twin RENAME TO %1$s");
 
-    /** The sink that was there undoes the first, and waits for the end of the second. Any other refuses both. */
+    /** The guard refuses each. If they are forced, the sink that was there undoes them, but waits for the end of an added row. Any other refuses. */
     private static final List<String> EDITS = List.of(
+            "DELETE FROM %1$s WHERE k = (SELECT max(k) FROM %1$s)",
             "UPDATE %1$s SET v = 'precious' WHERE k = (SELECT min(k) FROM %1$s)",
             "INSERT INTO %1$s (k, v) VALUES (-1, 'precious')");
+
+    private static final String NO_RECORDS = "rows that no sink wrote";
 
     private static SinkTrial trial;
     private static PostgresServer server;
@@ -87,20 +89,22 @@ class TableIntegrityTest {
     }
 
     private static void assertKeepsPrecious(String name, String statement) throws SQLException {
-        trial.assertRefused("55000", "rows that no sink wrote", statement);
+        trial.assertRefused("55000", NO_RECORDS, statement);
         assertThat(target("SELECT v FROM " + name)).contains("precious");
     }
 
     private static void awaitHeldByPrecious(String name) throws Exception {
-        trial.awaitReason(name, "rows that no sink wrote");
+        trial.awaitReason(name, NO_RECORDS);
         assertThat(target("SELECT v FROM " + name)).contains("precious");
     }
 
-    /** Leaves what a sink of 0.4.0 would have: no digest, and no release. */
-    private static void forgetNotes(String name) throws SQLException {
-        target(
-                "DELETE FROM freshet_digests WHERE table_name = '%1$s'; UPDATE freshet_progress SET token = 1 WHERE table_name = '%1$s'"
-                        .formatted(name));
+    private static void assertGuarded(String... edit) {
+        SinkTrial.assertFails("42501", "is written by a sink", () -> target(edit));
+    }
+
+    private static void createAndAdopt(String name) throws SQLException {
+        trial.assertRefused("55000", "ALTER SINK ... ADOPT", sink(name));
+        trial.sql(sink(name) + " STOPPED", "ALTER SINK " + name + " ADOPT");
     }
 
     @ParameterizedTest
@@ -115,11 +119,18 @@ class TableIntegrityTest {
             List<String> events = isEdit ? EDITS : LOSSES;
             String event = events.get(random.nextInt(events.size())).formatted(name);
             System.out.printf("seed %d, round %d: %s, %s%n", seed, round, event, absence);
+            boolean isGuarded = absence != SinkTrial.Absence.DROPPED;
+            if (isGuarded) {
+                EDITS.forEach(edit -> assertGuarded(edit.formatted(name)));
+            }
             // The server may choose it as the victim of a deadlock with the sink.
-            eventually(() -> target(event));
-            if (isEdit && absence == SinkTrial.Absence.DROPPED) {
-                assertKeepsPrecious(name, sink(name));
-                target("DELETE FROM " + name + " WHERE v = 'precious'");
+            eventually(() -> target(isEdit && isGuarded ? forced(name, event) : event));
+            if (isEdit && !isGuarded) {
+                List<String> rows = rowsOf(name);
+                trial.assertRefused("55000", NO_RECORDS, sink(name));
+                assertThat(rowsOf(name)).containsExactlyInAnyOrderElementsOf(rows);
+                createAndAdopt(name);
+                absence = SinkTrial.Absence.NONE;
             } else if (event.startsWith("INSERT")) {
                 trial.resume(name, absence, sink(name));
                 absence = SinkTrial.Absence.NONE;
@@ -131,13 +142,177 @@ class TableIntegrityTest {
         }
     }
 
+    /** Each row's {@code v} is its parent. A user keeps a note in each row, and in another table a mark that refers to it. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void whateverForeignKeysReferToItsTable(long seed) throws Exception {
+        Random random = new Random(seed);
+        for (String action : List.of("CASCADE", "SET NULL", "RESTRICT", "NO ACTION")) {
+            String name = "tree_" + action.length() + "_" + action.charAt(0) + seed;
+            growTree(name.toLowerCase(Locale.ROOT), action, random);
+        }
+    }
+
+    private static void growTree(String name, String action, Random random) throws Exception {
+        String parts = """
+                PARTITION BY HASH (k); CREATE TABLE %1$s_0 PARTITION OF %1$s FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+                CREATE TABLE %1$s_1 PARTITION OF %1$s FOR VALUES WITH (MODULUS 2, REMAINDER 1)""";
+        target(("CREATE TABLE %1$s (k int PRIMARY KEY, v int REFERENCES %1$s ON DELETE %2$s, note int) "
+                        + (random.nextBoolean() ? parts : "")
+                        + "; CREATE INDEX ON %1$s (v); CREATE TABLE %1$s_marks (k int PRIMARY KEY REFERENCES %1$s ON DELETE CASCADE)")
+                .formatted(name, action));
+        trial.sql(
+                "CREATE TABLE orders.%1$s (k int PRIMARY KEY, v int); INSERT INTO orders.%1$s SELECT g, nullif(g / 2, 0) FROM generate_series(1, 40) g"
+                        .formatted(name),
+                "CREATE MATERIALIZED VIEW %1$s AS TABLE orders.%1$s".formatted(name),
+                sink(name));
+        awaitEqual(name);
+        for (int round = 1; round <= SinkTrial.ROUNDS / 2; round++) {
+            target("UPDATE %1$s SET note = k; INSERT INTO %1$s_marks SELECT k FROM %1$s ON CONFLICT DO NOTHING"
+                    .formatted(name));
+            SinkTrial.Absence absence = trial.leave(name, random);
+            int first = 10_000 * round;
+            int added = random.nextInt(3) == 0 ? 6000 : 3;
+            String leaves = "%% 5 = %d".formatted(random.nextInt(5));
+            boolean isRepaired = random.nextBoolean();
+            System.out.printf("%s, round %d: %d rows, %s, repair %b%n", name, round, added, absence, isRepaired);
+            if (isRepaired) {
+                target("UPDATE freshet_progress SET frontier = NULL, stamp = 0 WHERE table_name = '" + name + "'");
+            }
+            // The orphans move to the first of a chain of new rows, each of which has the next as its parent.
+            trial.sql("""
+                    DELETE FROM orders.%1$s WHERE k %2$s; UPDATE orders.%1$s SET v = %3$d WHERE v %2$s;
+                    INSERT INTO orders.%1$s SELECT g, nullif(g + 1, %4$d) FROM generate_series(%3$d, %4$d - 1) g""".formatted(name, leaves, first, first + added));
+            trial.comeBack(name, absence, sink(name), () -> rowsOf(name));
+            assertKeepsNotesBelow(first, name);
+        }
+
+        // A view that breaks the key must not set its action off.
+        String parent = trial.sql("SELECT max(v) FROM orders." + name).getFirst();
+        List<String> rows = rowsOf(name);
+        trial.sql("DELETE FROM orders.%s WHERE k = %s".formatted(name, parent));
+        trial.awaitReason(name, "foreign key");
+        assertThat(rowsOf(name)).containsExactlyInAnyOrderElementsOf(rows);
+        trial.sql("UPDATE orders.%s SET v = NULL WHERE v = %s".formatted(name, parent));
+        awaitEqual(name);
+        assertKeepsNotesBelow(10_000 * (SinkTrial.ROUNDS / 2), name);
+    }
+
+    private static void assertKeepsNotesBelow(int key, String name) throws SQLException {
+        assertThat(target(
+                        "SELECT k FROM %1$s t LEFT JOIN %1$s_marks m USING (k) WHERE k < %2$d AND (note IS NULL OR m.k IS NULL)"
+                                .formatted(name, key)))
+                .isEmpty();
+    }
+
+    @Test
+    void refusesOthersEditsUntilItIsDropped() throws Exception {
+        target("""
+                CREATE TABLE depots (v text PRIMARY KEY); INSERT INTO depots VALUES ('v1'), ('v2'), ('v3'), ('unused');
+                CREATE TABLE guarded (k int, v text REFERENCES depots ON DELETE SET NULL ON UPDATE CASCADE, own int) PARTITION BY RANGE (k);
+                CREATE TABLE guarded_low PARTITION OF guarded FOR VALUES FROM (0) TO (9)""");
+        createSink("guarded", 3);
+        target("CREATE TABLE guarded_rest PARTITION OF guarded DEFAULT");
+        trial.sql("ALTER SINK guarded STOP");
+        for (String edit : List.of(
+                "UPDATE guarded_low SET v = 'v2'",
+                "INSERT INTO guarded_rest VALUES (10, 'v1')",
+                "INSERT INTO guarded VALUES (1, 'v2') ON CONFLICT (k) DO UPDATE SET v = excluded.v",
+                "MERGE INTO guarded USING depots d ON guarded.v = d.v WHEN MATCHED THEN DELETE",
+                "DELETE FROM depots WHERE v = 'v1'",
+                "UPDATE depots SET v = 'other' WHERE v = 'v1'",
+                "SET session_replication_role = replica; DELETE FROM guarded_low")) {
+            assertGuarded(edit);
+        }
+        target("UPDATE guarded SET own = 1, v = v; DELETE FROM depots WHERE v = 'unused'");
+        assertThat(target("TRUNCATE guarded_low", "SELECT frontier FROM freshet_progress WHERE table_name = 'guarded'"))
+                .containsOnlyNulls();
+        trial.sql("DROP SINK guarded");
+        assertThat(
+                        target(
+                                "SELECT tgname FROM pg_trigger WHERE tgrelid::regclass::text ~ '^guarded' AND NOT tgisinternal"))
+                .isEmpty();
+    }
+
+    @Test
+    void putsItsGuardBackAndEndsItThoughTheTableIsInUse() throws Exception {
+        createSink("reguarded", 3);
+        eventually(
+                () -> target("ALTER TABLE reguarded DISABLE TRIGGER freshet_guard; DELETE FROM reguarded WHERE k = 1"));
+        awaitEqual("reguarded");
+        assertGuarded("DELETE FROM reguarded");
+        try (Connection reader = server.connect()) {
+            reader.setAutoCommit(false);
+            reader.createStatement().execute("TABLE reguarded");
+            trial.sql("DROP SINK reguarded");
+            assertThat(target("DELETE FROM reguarded RETURNING k")).hasSize(3);
+        }
+    }
+
+    @Test
+    void needsTheRightToMakeTriggersButNotTheTable() throws Exception {
+        target("""
+                CREATE ROLE lodger LOGIN PASSWORD 'p'; CREATE SCHEMA let; GRANT ALL ON SCHEMA let TO lodger;
+                CREATE TABLE let.lodged (k int PRIMARY KEY, v text); GRANT SELECT, INSERT, UPDATE, DELETE ON let.lodged TO lodger""");
+        trial.createView("lodged", 2);
+        String sink = sink("lodged").replaceFirst("//.*@", "//lodger:p@").replace("table '", "table 'let.");
+        trial.assertRefused("55000", "needs TRIGGER", sink);
+        target("GRANT TRIGGER ON let.lodged TO lodger");
+        trial.sql(sink);
+        trial.awaitEqual("lodged", () -> rowsOf("let.lodged"));
+        assertGuarded("DELETE FROM let.lodged");
+        trial.sql("DROP SINK lodged");
+        assertThat(target("SELECT tgname FROM pg_trigger WHERE tgrelid = 'let.lodged'::regclass"))
+                .isEmpty();
+    }
+
+    @Test
+    void refusesAForeignKeyToOrFromAnotherSinksTable() throws Exception {
+        target("""
+                CREATE TABLE heads (k int PRIMARY KEY, v text); CREATE TABLE tails (k int, v text) PARTITION BY RANGE (k);
+                CREATE TABLE all_tails PARTITION OF tails DEFAULT; ALTER TABLE all_tails ADD FOREIGN KEY (k) REFERENCES heads""");
+        trial.createView("heads", 2);
+        trial.createView("tails", 2);
+        trial.assertRefused("55000", "foreign key to or from table public.heads", sink("heads") + ";" + sink("tails"));
+        trial.sql(sink("heads"));
+        awaitEqual("heads");
+        trial.assertRefused("55000", "foreign key", sink("tails").replace("127.0.0.1", "localhost"));
+        trial.sql("ALTER SINK heads STOP", sink("tails"));
+        trial.assertRefused("55000", "foreign key to or from table public.tails", "ALTER SINK heads START");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"v", "k, v"})
+    void takesAKeyThatIsTooLongForABTree(String key) throws Exception {
+        String name = "long_" + key.length();
+        String longKey = "(SELECT string_agg(md5(g::text), '') FROM generate_series(1, 300) g)";
+        trial.createView(name, 3);
+        trial.sql(sink(name).replace("(k)", "(" + key + ")"));
+        awaitEqual(name);
+        for (String change : List.of(
+                "INSERT INTO orders.%1$s VALUES (4, 4, %2$s), (5, 5, NULL)",
+                "UPDATE orders.%1$s SET k = k + 1", "UPDATE orders.%1$s SET v = v || '.'")) {
+            trial.sql(change.formatted(name, longKey));
+            awaitEqual(name);
+        }
+        trial.sql("INSERT INTO orders.%1$s SELECT 6, k, v FROM orders.%1$s WHERE id = 4".formatted(name));
+        trial.awaitReason(name, "several rows have");
+        trial.sql("DROP SINK " + name, "DELETE FROM orders." + name + " WHERE id = 6", sink(name));
+        awaitEqual(name);
+        assertThat(target("SELECT 1 FROM pg_index WHERE indisunique AND indrelid = '" + name + "'::regclass"))
+                .hasSize(1);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"TRUNCATE", "DELETE FROM"})
     void refusesATableThatItsUserHasRefilled(String emptying) throws Exception {
         String name = "refilled_" + emptying.length();
         createSink(name, 3);
         trial.sql("ALTER SINK " + name + " STOP");
-        target(emptying + " " + name, "INSERT INTO " + name + " VALUES (42, 'precious')");
+        target(
+                "DROP TRIGGER freshet_guard ON " + name,
+                emptying + " " + name,
+                "INSERT INTO " + name + " VALUES (1, 'precious'), (42, 'precious')");
         assertKeepsPrecious(name, "ALTER SINK " + name + " START");
         trial.sql("DROP SINK " + name);
         assertKeepsPrecious(name, sink(name));
@@ -149,9 +324,10 @@ class TableIntegrityTest {
         String name = "edited_" + rows;
         createSink(name, rows);
         try (SinkTrial.Churn _ = trial.churn(name)) {
-            target(
+            target(forced(
+                    name,
                     "UPDATE %1$s SET v = 'forged' WHERE k = 2; DELETE FROM %1$s WHERE k = 3; INSERT INTO %1$s VALUES (-1, 'forged')"
-                            .formatted(name));
+                            .formatted(name)));
             trial.awaitReason(name, "(\"k\")=(-1)");
             assertThat(target("DELETE FROM " + name + " WHERE k = -1 RETURNING v"))
                     .containsExactly("forged");
@@ -163,7 +339,7 @@ class TableIntegrityTest {
     @Test
     void writesEachChangeAsUsualBesideAnothersRow() throws Exception {
         createSink("beside", 3);
-        target("INSERT INTO beside VALUES (-1, 'precious')");
+        target(forced("beside", "INSERT INTO beside VALUES (-1, 'precious')"));
         awaitHeldByPrecious("beside");
         eventually(() -> target("""
                 CREATE TABLE updates (statement text); CREATE FUNCTION note_update() RETURNS trigger LANGUAGE plpgsql AS
@@ -173,7 +349,7 @@ class TableIntegrityTest {
             eventually(() -> assertThat(target("SELECT 1 FROM updates WHERE statement !~ 'freshet_stage'"))
                     .isNotEmpty());
         }
-        eventually(() -> target("DELETE FROM beside WHERE k = 2"));
+        eventually(() -> target(forced("beside", "DELETE FROM beside WHERE k = 2")));
         eventually(() -> assertThat(target("SELECT v FROM beside")).contains("v2", "precious"));
         assertThat(target("SELECT frontier FROM freshet_progress WHERE table_name = 'beside'"))
                 .containsOnlyNulls();
@@ -181,13 +357,34 @@ class TableIntegrityTest {
         awaitEqual("beside");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"STOP", "START"})
+    void writesATableThatHasNoDigestOnlyOnceItIsAdopted(String state) throws Exception {
+        String name = "earlier_" + state.length();
+        target("CREATE TABLE " + name + " (k int, v text, own int)");
+        createSink(name, 5);
+        trial.sql("ALTER SINK " + name + " " + state);
+        target(
+                forced(name, "UPDATE %1$s SET own = k; INSERT INTO %1$s VALUES (-1, 'precious')".formatted(name)),
+                "DELETE FROM freshet_digests WHERE table_name = '" + name + "'");
+        trial.sql("DELETE FROM orders." + name + " WHERE k = 2");
+        if (state.equals("START")) {
+            trial.awaitReason(name, "ALTER SINK ... ADOPT");
+        }
+        assertKeepsPrecious(name, "ALTER SINK " + name + " START");
+        trial.assertRefused("25001", "transaction block", "BEGIN", "ALTER SINK " + name + " ADOPT");
+        trial.sql("ALTER SINK " + name + " ADOPT");
+        awaitEqual(name);
+        assertThat(target("SELECT own FROM " + name)).containsExactlyInAnyOrder("1", "3", "4", "5");
+    }
+
     @Test
-    void takesOverATableThatHasNoDigest() throws Exception {
-        createSink("earlier", 5);
-        trial.sql("ALTER SINK earlier STOP");
-        target("DROP TABLE freshet_digests", "DELETE FROM earlier WHERE k = 1");
-        trial.sql("ALTER SINK earlier START");
-        awaitEqual("earlier");
+    void adoptsNoTableThatAnotherSinkWrites() throws Exception {
+        createSink("contested", 2);
+        target(forced("contested", "INSERT INTO contested VALUES (-1, 'precious')"));
+        trial.sql(sink("contested").replace("SINK contested", "SINK rival") + " STOPPED");
+        trial.assertRefused("42710", "already writes", "ALTER SINK rival ADOPT");
+        awaitHeldByPrecious("contested");
     }
 
     @Test
@@ -196,8 +393,8 @@ class TableIntegrityTest {
                 "CREATE TABLE archive (k int, v text); INSERT INTO archive VALUES (-1, 'precious')",
                 "CREATE TABLE attached (k int, v text) PARTITION BY RANGE (k); CREATE TABLE recent PARTITION OF attached FOR VALUES FROM (0) TO (9)");
         createSink("attached", 3);
-        eventually(() ->
-                target("DELETE FROM attached WHERE k = 1; ALTER TABLE attached ATTACH PARTITION archive DEFAULT"));
+        eventually(() -> target(forced("attached", "DELETE FROM attached WHERE k = 1")
+                + "; ALTER TABLE attached ATTACH PARTITION archive DEFAULT"));
         awaitHeldByPrecious("attached");
         trial.sql("DELETE FROM orders.attached WHERE k = 2", "DROP SINK attached");
         assertKeepsPrecious("attached", sink("attached"));
@@ -206,87 +403,18 @@ class TableIntegrityTest {
         awaitEqual("attached");
     }
 
-    @Test
-    void keepsAnOldRowOfAnothersInATableThatHasNoDigest() throws Exception {
-        createSink("upgraded", 3);
-        trial.sql("ALTER SINK upgraded STOP", "DELETE FROM orders.upgraded WHERE k = 2");
-        target("DELETE FROM upgraded WHERE k = 1; INSERT INTO upgraded VALUES (-1, 'precious')");
-        forgetNotes("upgraded");
-        trial.sql("ALTER SINK upgraded START");
-        awaitHeldByPrecious("upgraded");
-        target("DELETE FROM upgraded WHERE k = -1");
-        awaitEqual("upgraded");
-    }
-
     @ParameterizedTest
-    @ValueSource(strings = {"TRUNCATE", "DELETE FROM"})
-    void keepsARefilledTableThatHasNoDigest(String emptying) throws Exception {
-        String name = "reused_" + emptying.length();
-        target("CREATE TABLE " + name + " (k int, v text, own int)");
-        createSink(name, 3);
-        trial.sql("ALTER SINK " + name + " STOP");
-        forgetNotes(name);
-        target(emptying + " " + name, "INSERT INTO " + name + " VALUES (1, 'precious')");
-        trial.sql("ALTER SINK " + name + " START");
-        awaitHeldByPrecious(name);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"VACUUM FULL %s", "UPDATE %s SET own = 1 WHERE k < 3"})
-    void aNewSinkTakesATendedTableThatHasNoDigest(String care) throws Exception {
-        String name = "tended_" + care.length();
-        target("CREATE TABLE " + name + " (k int, v text, own int)");
-        createSink(name, 3);
-        trial.sql(
-                "DROP SINK " + name,
-                "DELETE FROM orders." + name + " WHERE k = 3",
-                "REFRESH MATERIALIZED VIEW " + name);
-        forgetNotes(name);
-        target(care.formatted(name));
-        trial.sql(sink(name));
-        awaitEqual(name);
-    }
-
-    @Test
-    void aNewSinkTellsByItsViewsHistoryWhatAnotherWroteWithoutADigest() throws Exception {
-        target("CREATE TABLE heritage (k int, v text, own int)");
-        createSink("heritage", 3);
-        trial.sql(
-                "DROP SINK heritage", "DELETE FROM orders.heritage WHERE k = 3", "REFRESH MATERIALIZED VIEW heritage");
-        target("UPDATE heritage SET own = 1; INSERT INTO heritage VALUES (-1, 'precious')");
-        forgetNotes("heritage");
-        trial.sql(sink("heritage"));
-        awaitHeldByPrecious("heritage");
-        target("DELETE FROM heritage WHERE k = -1");
-        awaitEqual("heritage");
-    }
-
-    @Test
-    void aNewViewTakesATableThatHasNoDigest() throws Exception {
-        createSink("succeeded", 3);
-        trial.sql("DROP SINK succeeded", "DROP MATERIALIZED VIEW succeeded");
-        forgetNotes("succeeded");
-        trial.sql(
-                "CREATE MATERIALIZED VIEW succeeded AS SELECT k, upper(v) AS v FROM orders.succeeded WHERE k < 3",
-                sink("succeeded"));
-        awaitEqual("succeeded");
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"DROP id", "ALTER id TYPE numeric(9, 2)"})
-    void knowsItsRowsAfterAChangeOfTheKeysColumns(String change) throws Exception {
+    @ValueSource(strings = {"DROP id", "ALTER id TYPE numeric(9, 2)", "DROP k, ADD k int", "RENAME id TO former"})
+    void adoptsItsRowsAfterAChangeOfTheKeysColumns(String change) throws Exception {
         String name = "recut_" + change.length();
         trial.createView(name, 3);
         trial.sql(
                 "CREATE MATERIALIZED VIEW wide_%1$s AS TABLE orders.%1$s".formatted(name),
                 sink(name).replace("FROM ", "FROM wide_").replace("(k)", "(id, k)"));
         awaitEqual(name);
-        trial.sql(
-                "DROP SINK " + name,
-                "DELETE FROM orders." + name + " WHERE k = 3",
-                "REFRESH MATERIALIZED VIEW " + name);
+        trial.sql("DROP SINK " + name, "DELETE FROM orders." + name + " WHERE k = 3");
         target("ALTER TABLE " + name + " " + change);
-        trial.sql(sink(name));
+        createAndAdopt(name);
         awaitEqual(name);
     }
 
@@ -302,25 +430,8 @@ class TableIntegrityTest {
         trial.sql("DROP SINK " + name);
         target(
                 "DELETE FROM %1$s WHERE k = 3; INSERT INTO %1$s VALUES (-1, -1, 'precious')".formatted(name),
-                // As if the sink had committed once more before it noticed.
-                "UPDATE freshet_digests SET moment = moment WHERE table_name = '" + name + "'",
                 "ALTER TABLE " + name + " " + change);
-        trial.sql(sink(name));
-        awaitHeldByPrecious(name);
-        target("DELETE FROM " + name + " WHERE k = -1");
-        awaitEqual(name);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"DROP k, ADD k text", "DROP k, DROP v, ADD k bigint DEFAULT 0, ADD v varchar"})
-    void knowsItsRowsOnceTheKeysColumnIsReplaced(String change) throws Exception {
-        String name = "recast_" + change.length();
-        createSink(name, 3);
-        trial.sql("DROP SINK " + name);
-        target("ALTER TABLE " + name + " " + change);
-        trial.sql(sink(name));
-        eventually(
-                () -> assertThat(target("SELECT k || v FROM " + name)).containsExactlyInAnyOrder("1v1", "2v2", "3v3"));
+        assertKeepsPrecious(name, sink(name));
     }
 
     @ParameterizedTest
@@ -332,15 +443,9 @@ class TableIntegrityTest {
         trial.sql("DROP SINK " + name);
         target(
                 "DELETE FROM %1$s WHERE k = 3; INSERT INTO %1$s VALUES (-1, 'v3', 'precious')".formatted(name),
-                // As if the sink had committed once more before it noticed.
-                "UPDATE freshet_digests SET moment = moment WHERE table_name = '" + name + "'",
                 "ALTER TABLE " + name + " DROP k, ADD k " + column);
-        trial.sql(sink(name));
-        eventually(() -> assertThat(trial.sql(
-                        "SELECT name FROM freshet.sinks WHERE frontier IS NOT NULL OR waiting_for ~ 'no sink wrote'"))
-                .contains(name));
+        trial.assertRefused("55000", NO_RECORDS, sink(name));
         assertThat(target("SELECT own FROM " + name)).contains("precious");
-        trial.awaitReason(name, "the key's columns have changed");
     }
 
     @ParameterizedTest
@@ -349,7 +454,8 @@ class TableIntegrityTest {
                 "DROP k, ADD k bigint DEFAULT 3, ADD UNIQUE (k, own)",
                 "DROP k, ADD k bigint DEFAULT 3; UPDATE %s SET k = right(v, 1)::int WHERE own IS NULL",
                 "DROP k, ADD k bigserial PRIMARY KEY",
-                "ALTER k TYPE bigint USING abs(k)"
+                "ALTER k TYPE bigint USING abs(k)",
+                "ALTER k TYPE int USING abs(k)"
             })
     void keepsARowToWhichAChangeOfTheKeysColumnGivesAWrittenKey(String change) throws Exception {
         String name = "given_" + change.length();
@@ -362,18 +468,28 @@ class TableIntegrityTest {
         target(
                 "DELETE FROM %1$s WHERE k = 3; INSERT INTO %1$s VALUES (-3, 'precious', 'mine')".formatted(name),
                 "ALTER TABLE " + name + " " + change.formatted(name));
-        trial.sql(sink(name));
-        eventually(() -> assertThat(trial.sql(
-                        "SELECT name FROM freshet.sinks WHERE frontier IS NOT NULL OR waiting_for ~ 'no sink wrote'"))
-                .contains(name));
-        assertThat(target("SELECT v FROM " + name)).contains("precious");
+        assertKeepsPrecious(name, sink(name));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"STOP", "START"})
+    void deletesNothingOnceItsKeysColumnIsRewrittenToTheSameType(String state) throws Exception {
+        String name = "rewritten_" + state.length();
+        createSink(name, 3);
+        trial.sql("ALTER SINK " + name + " " + state);
+        eventually(() -> target(forced(name, "UPDATE " + name + " SET k = -3, v = 'precious' WHERE k = 3")
+                + "; ALTER TABLE " + name + " ALTER k TYPE int USING abs(k)"));
+        trial.sql("DELETE FROM orders." + name + " WHERE k = 3");
+        if (state.equals("START")) {
+            awaitHeldByPrecious(name);
+        }
+        assertKeepsPrecious(name, "ALTER SINK " + name + " START");
     }
 
     @ParameterizedTest
     @ValueSource(
             strings = {
                 "ALTER TABLE %1$s ADD n bigint; UPDATE %1$s SET n = k; ALTER TABLE %1$s DROP k; ALTER TABLE %1$s RENAME n TO k",
-                "ALTER TABLE %1$s ALTER k TYPE numeric(9, 2)",
                 "ALTER TABLE %1$s ALTER k TYPE bigint, DROP v, ADD v text",
                 "CREATE TABLE dumped AS TABLE %1$s; DROP TABLE %1$s; ALTER TABLE dumped RENAME TO %1$s"
             })
@@ -386,41 +502,6 @@ class TableIntegrityTest {
                 "CREATE MATERIALIZED VIEW %1$s AS SELECT k::int2, v FROM orders.%1$s WHERE k < 3".formatted(name),
                 sink(name));
         eventually(() -> assertThat(target("SELECT v FROM " + name)).containsExactlyInAnyOrder("v1", "v2"));
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"", "PARTITION BY LIST (a); CREATE TABLE renamed_part PARTITION OF %s DEFAULT"})
-    void knowsItsRowsByTheirTransactionsOnceAWiderKeysColumnsAreRenamed(String partitioning) throws Exception {
-        String name = "renamed_" + partitioning.length();
-        target(("CREATE TABLE %1$s (a int, b text) " + partitioning).formatted(name));
-        trial.createView(name, 4);
-        trial.sql(
-                "CREATE MATERIALIZED VIEW former_%1$s AS SELECT k AS a, v AS b FROM %1$s".formatted(name),
-                sink(name).replace("FROM ", "FROM former_").replace("(k)", "(a, b)"));
-        trial.awaitEqual(name, () -> rowsOf(name + " t(k, v)"));
-        trial.change(name, new Random(1));
-        trial.sql("DELETE FROM orders." + name + " WHERE k = 4");
-        trial.awaitEqual(name, () -> rowsOf(name + " t(k, v)"));
-        trial.sql(
-                "DROP SINK " + name,
-                "DELETE FROM orders." + name + " WHERE k = 3",
-                "REFRESH MATERIALIZED VIEW " + name);
-        target("ALTER TABLE %1$s RENAME a TO k; ALTER TABLE %1$s RENAME b TO v".formatted(name));
-        trial.sql(sink(name));
-        awaitEqual(name);
-    }
-
-    @Test
-    void aNewViewKeepsAnOldRowOfAnothersInATableThatHasNoDigest() throws Exception {
-        createSink("forgotten", 3);
-        trial.sql(
-                "DROP SINK forgotten", "DROP MATERIALIZED VIEW forgotten", "DELETE FROM orders.forgotten WHERE k = 3");
-        target("DELETE FROM forgotten WHERE k = 1; INSERT INTO forgotten VALUES (-1, 'precious')");
-        forgetNotes("forgotten");
-        trial.sql("CREATE MATERIALIZED VIEW forgotten AS SELECT k, v FROM orders.forgotten", sink("forgotten"));
-        awaitHeldByPrecious("forgotten");
-        target("DELETE FROM forgotten WHERE k = -1");
-        awaitEqual("forgotten");
     }
 
     @Test
