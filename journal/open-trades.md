@@ -38,3 +38,5 @@ A model testing this found six bugs: in [marks](bugs/spared-views-lose-their-mar
 | Swap for real, and trade only the stored rows | Dependents' plans name those rows, so they would be filled again. |
 
 So the design stayed, and lost its guesses. Statements say that they build, rights are worked out in the catalog as stated, and marks are apart from trades.
+
+Sparing has since been replaced: [a cascade drops names](kept-views.md).

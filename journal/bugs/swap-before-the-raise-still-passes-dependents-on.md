@@ -24,6 +24,6 @@ Script: `promise/swap-before-the-raise-blocks-the-drop-of-a-lookalike`. Found by
 
 ## Both swaps under 0.4.0
 
-Script: `wrong/second-swap-of-the-last-release-hides-the-first`. Found by reading the fix. **Open.**
+Script: `wrong/second-swap-of-the-last-release-hides-the-first`. Found by reading the fix. [Since refused](../kept-views.md#the-marks-of-040).
 
 0.4.0's second swap overwrites the only record of the first. Its catalog is then the same as if the first view had been made apart and never swapped, where the dependents rightly follow the name. No answer suits both histories, and a refusal would meet every dbt project that has one model in two schemas.

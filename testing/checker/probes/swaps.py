@@ -1,6 +1,7 @@
 """Views are rebuilt as dbt does it: made under another name, swapped in, and the old one dropped.
 
-Where the new view only looks like the old, it must give PostgreSQL's rows. Where it is the same, no reader or subscriber may notice.
+Where the new view only looks like the old, it must give PostgreSQL's rows. Where it is the same, its readers may not notice, nor the
+subscribers of a dependent that is made again.
 """
 
 import threading
@@ -112,13 +113,14 @@ def watch(client, *arguments):
 
 watched = [(gateway, view) for gateway in (1, 2) for view in ("m", "above")]
 for client in subscribe, read:
-    for each in watched:
+    for each in watched if client is subscribe else [(1, "m"), (2, "m")]:
         threading.Thread(target=watch, args=(client, *each), daemon=True).start()
 assert until(lambda: len(sums) == len(watched), 60), "the subscribers never started"
 for _ in range(60):
     db.execute("UPDATE a.t SET v = v + 1")
     db.execute(rebuild(SAME))
     db.execute("DROP MATERIALIZED VIEW backup CASCADE")
+    db.execute("CREATE MATERIALIZED VIEW above AS TABLE m")
 if not until(lambda: set(sums.values()) == {123}, 60):
     problems.append(f"the subscribers have {sums}, not 123")
 print(*problems, sep="\n")

@@ -57,6 +57,7 @@ public final class Catalog {
 
     final ViewNames views = new ViewNames(List.of());
     final Replacements replacements = new Replacements(views);
+    final KeptViews kept = new KeptViews(this);
     final Map<Long, IndexDef> indexes = new LinkedHashMap<>();
     final Map<Long, SinkDef> sinks = new LinkedHashMap<>();
     final Map<CatalogEntry.Key, Property> properties = new LinkedHashMap<>();
@@ -102,6 +103,7 @@ public final class Catalog {
                 case CatalogEntry.Schema(SchemaDef schema) -> add(schema);
                 case CatalogEntry.Inlined(InlinedDef definition) -> add(definition);
                 case CatalogEntry.Sink(SinkDef sink) -> sinks.put(sink.id(), sink);
+                case CatalogEntry.Kept(KeptView view) -> kept.add(view);
                 case Property property -> set(property);
             }
         }
@@ -140,6 +142,7 @@ public final class Catalog {
         madeSchemas.values().forEach(schema -> all.add(new CatalogEntry.Schema(schema)));
         inlined().forEach(definition -> all.add(new CatalogEntry.Inlined(definition)));
         sinks().forEach(sink -> all.add(new CatalogEntry.Sink(sink)));
+        kept.all().forEach(view -> all.add(new CatalogEntry.Kept(view)));
         properties.values().stream()
                 .sorted(Comparator.comparing(property -> property.key().kind()))
                 .forEach(all::add);
@@ -371,15 +374,19 @@ public final class Catalog {
         return views.all();
     }
 
-    /** All that workers compute and stores keep: those views, retired definitions and drafts, in the same kind of order. */
+    /** All that workers compute and stores keep: those views, kept ones, retired definitions and drafts, in the same kind of order. */
     public List<ViewDef> runningViews() {
-        return Stream.of(views(), replacements.retired(), replacements.drafts())
+        return Stream.of(views(), kept.running(), replacements.retired(), replacements.drafts())
                 .flatMap(Collection::stream)
                 .toList();
     }
 
     public Replacements replacements() {
         return replacements;
+    }
+
+    public KeptViews kept() {
+        return kept;
     }
 
     public Collection<SinkDef> sinks() {
@@ -475,7 +482,8 @@ public final class Catalog {
     /** Any of the {@link #runningViews}. */
     public Optional<ViewDef> view(long id) {
         ViewDef named = views.withId(id);
-        return Optional.ofNullable(named == null ? replacements.unnamed(id) : named);
+        ViewDef found = named == null ? replacements.unnamed(id) : named;
+        return Optional.ofNullable(found == null ? kept.withId(id) : found);
     }
 
     public Optional<ViewDef> view(String name) {

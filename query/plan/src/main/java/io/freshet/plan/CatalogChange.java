@@ -2,6 +2,7 @@ package io.freshet.plan;
 
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlError;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.access.RoleChange;
 import java.util.List;
@@ -118,6 +119,16 @@ public sealed interface CatalogChange permits Premise, CatalogChange.Step {
     /** The view {@code kept} takes this name, and the other's owner, grants, comments and indexes. The other takes all of those from it. */
     @Tag(90)
     record Trade(long kept, long other, QualifiedName name) implements Step {}
+
+    /** Has the view that the next change drops {@link KeptViews kept}, if it can be. */
+    @Tag(131)
+    @Since(7)
+    record KeepDropped(long object) implements Step {}
+
+    /** Forgets the views that have been kept since this version of the catalog. */
+    @Tag(132)
+    @Since(7)
+    record ForgetKept(long droppedIn) implements Step {}
 
     @Tag(65)
     record SetProperty(Property property) implements Step {}

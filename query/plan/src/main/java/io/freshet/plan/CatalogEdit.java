@@ -84,6 +84,8 @@ final class CatalogEdit {
                 settleRoles();
                 new Twins(next).steps(trade).forEach(this::make);
             }
+            case CatalogChange.KeepDropped(long id) -> next.kept.keep(id);
+            case CatalogChange.ForgetKept(long version) -> next.kept.forget(kept -> kept.droppedIn() == version);
             case CatalogChange.SetProperty(Property property) -> next.set(property);
             case CatalogChange.UnsetProperty(CatalogEntry.Key key) -> next.properties.remove(key);
             case CatalogChange.ChangeRole(RoleChange role) -> {
@@ -102,6 +104,7 @@ final class CatalogEdit {
         if (switchesAtOnce) {
             next.replacements.commit(next.version());
         }
+        next.kept.settle(changed);
         next.indexes.values().removeIf(index -> !isIndexable(index));
         sinks.requireViews(this::dependedOn);
         settleRoles();
@@ -161,6 +164,8 @@ final class CatalogEdit {
         next.replacements.retired().stream()
                 .filter(view -> view.sources().contains(source.name()))
                 .forEach(view -> next.replacements.forget(view.id()));
+        // Even one that doesn't read it may remember its positions.
+        next.kept.forget(_ -> true);
         next.followedRevisions.remove(source.id());
         next.sources.remove(source.name());
         next.followed.remove(source.name());
@@ -210,6 +215,8 @@ final class CatalogEdit {
             throw changedMeanwhile("source " + source.name());
         }
         next.followedRevisions.put(source.id(), change.revision());
+        // Only views with names follow a change of their tables.
+        next.kept.forget(kept -> kept.reads(source.name()));
         setTables(source, change.tables(), new HashSet<>(Objects.requireNonNullElse(change.lost(), List.of())));
         FollowedTables tables = new FollowedTables(next);
         Set<Long> replanned = new HashSet<>();
@@ -300,7 +307,7 @@ final class CatalogEdit {
         }
         next.requireOwnSchema(view.qualifiedName().schema());
         next.requireFree(view.qualifiedName());
-        formerNames.take(view.relation(), view.qualifiedName(), view.name().equals(view.storedName()));
+        name(view.relation(), view.qualifiedName(), view.name().equals(view.storedName()));
         requireTables(view);
         // A view that it reads may have been replaced since it was bound.
         Plan plan = Rebinding.of(view, next.views::require);
@@ -312,6 +319,28 @@ final class CatalogEdit {
                         || next.sourcesOf(plan).equals(view.sources()));
         ViewDef bound = isAsBound ? view : view.withPlan(view.id(), plan, next.sourcesOf(plan));
         next.views.put(bound.reading(next.views::require));
+    }
+
+    /** Call it just before a new view has its name. One that adopts a kept view starts with no more than the definition, like any other. */
+    private void name(long view, QualifiedName name, boolean isStored) {
+        KeptView kept = next.kept.of(view).orElse(null);
+        if (kept == null) {
+            formerNames.take(view, name, isStored);
+            return;
+        }
+        settleRoles();
+        new Twins(next).strip(view).toList().forEach(this::make);
+        next.properties.values().removeIf(property -> !property.belongsIn(next));
+        next.kept.release(kept);
+        formerNames.takeBack(name);
+    }
+
+    /** A store goes on knowing a kept view by its name, so only the catalog can tell the next view of that name from it. */
+    private void unname(long view, QualifiedName name, boolean isStored) {
+        formerNames.leave(name, isStored && !next.kept.has(view));
+        if (next.kept.has(view)) {
+            formerNames.outdateEarlierNames();
+        }
     }
 
     private void create(IndexDef index) {
@@ -380,7 +409,7 @@ final class CatalogEdit {
         next.replacements.dropped(view);
         sinks.dropping(view);
         changed.add(view.relation());
-        formerNames.leave(view.qualifiedName(), view.name().equals(view.storedName()));
+        unname(view.relation(), view.qualifiedName(), view.name().equals(view.storedName()));
         next.views.remove(view.relation());
         // It may be made again in this batch.
         raiseVersion(view.relation());
@@ -388,7 +417,7 @@ final class CatalogEdit {
 
     private void drop(InlinedDef definition) {
         if (definition instanceof InlinedDef.PlainView) {
-            formerNames.leave(definition.name(), false);
+            unname(definition.id(), definition.name(), false);
         } else {
             formerNames.leaveFunction(definition.id(), definition.name());
         }
@@ -415,7 +444,7 @@ final class CatalogEdit {
             formerNames.takeFunction(function.id(), function.name());
         } else {
             next.requireFree(definition.name());
-            formerNames.take(definition.id(), definition.name(), false);
+            name(definition.id(), definition.name(), false);
         }
         next.requireOwnSchema(definition.name().schema());
         next.add(present == null ? definition : definition.with(present.name(), definition.query()));

@@ -19,6 +19,7 @@ public sealed interface CatalogEntry
                 CatalogEntry.Role,
                 CatalogEntry.Schema,
                 CatalogEntry.Inlined,
+                CatalogEntry.Kept,
                 CatalogEntry.Sink {
     /** The entries of one kind have an order, which is kept. */
     enum Kind {
@@ -85,6 +86,12 @@ public sealed interface CatalogEntry
         FROZEN,
         @Tag(50)
         SINK,
+        @Tag(60)
+        @Since(7)
+        KEPT,
+        @Tag(61)
+        @Since(7)
+        SWAPPED_INPUT,
         @Tag(51)
         UNFINISHED_RUN
     }
@@ -194,6 +201,15 @@ public sealed interface CatalogEntry
         @Override
         public Key key() {
             return new Key(Kind.SINK, sink.id());
+        }
+    }
+
+    @Tag(60)
+    @Since(7)
+    record Kept(KeptView view) implements CatalogEntry {
+        @Override
+        public Key key() {
+            return new Key(Kind.KEPT, view.object());
         }
     }
 

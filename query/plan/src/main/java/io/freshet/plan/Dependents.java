@@ -29,10 +29,7 @@ public final class Dependents {
         for (int known = 0; known < found.size(); ) {
             known = found.size();
             catalog.definitions()
-                    .filter(view -> readsFound.test(
-                                    view.relation(), view.words().inlined())
-                            || readsFound.test(
-                                    view.relation(), view.meanings().stream().map(Reference::relation)))
+                    .filter(view -> readsFound.test(view.relation(), inputsOf(view)))
                     .forEach(view -> found.add(view.relation()));
             catalog.inlined().stream()
                     .filter(each -> readsFound.test(each.id(), each.query().inputs()))
@@ -42,7 +39,12 @@ public final class Dependents {
         return found;
     }
 
-    /** The same, and the sinks of the view and of those. */
+    /** The ids of the relations and functions that a materialized view's own query uses. */
+    static Stream<Long> inputsOf(ViewDef view) {
+        return Stream.concat(view.words().inlined(), view.meanings().stream().map(Reference::relation));
+    }
+
+    /** The views and functions that use a view, at any depth, and the sinks of the view and of those. */
     static Set<Long> withSinks(long relation, Catalog catalog) {
         Set<Long> found = of(relation, catalog);
         for (SinkDef sink : catalog.sinks()) {

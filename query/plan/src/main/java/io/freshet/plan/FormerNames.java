@@ -48,6 +48,14 @@ final class FormerNames {
         }
     }
 
+    /** For a view that had the name last. Nothing else has been shown under it, but a search may have gone past it meanwhile. */
+    void takeBack(QualifiedName name) {
+        contestTables(name);
+        if (hasNamesake(name)) {
+            contest(name);
+        }
+    }
+
     /** A statement that finds the table may have found a view before. */
     void takeTable(TableDef table) {
         QualifiedName name = new QualifiedName(table.source(), table.name());
@@ -144,7 +152,7 @@ final class FormerNames {
     }
 
     /** A gateway that lacks this change then shows no later moment. */
-    private void outdateEarlierNames() {
+    void outdateEarlierNames() {
         catalog.set(new Property.NamesVersion(catalog.version()));
     }
 

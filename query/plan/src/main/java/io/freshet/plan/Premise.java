@@ -1,5 +1,6 @@
 package io.freshet.plan;
 
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.access.Need;
 import java.util.List;
@@ -23,6 +24,7 @@ public sealed interface Premise extends CatalogChange
                 Premise.Owns,
                 Premise.HasProperty,
                 Premise.HasNoDependents,
+                Premise.IsKept,
                 Premise.HasNoOtherUsers,
                 Premise.FoundNothingNamed,
                 EarlierCatalog.Guard {
@@ -224,6 +226,24 @@ public sealed interface Premise extends CatalogChange
         @Override
         public String subject() {
             return "what depends on a view that is swapped";
+        }
+    }
+
+    /** This definition of a dropped view is there to be adopted. */
+    @Tag(130)
+    @Since(7)
+    record IsKept(long object, long definition, String subject) implements Premise {
+        public static IsKept of(KeptView kept) {
+            return new IsKept(kept.object(), kept.definition(), kept.name().toString());
+        }
+
+        @Override
+        public boolean holdsIn(Catalog catalog) {
+            return catalog.kept()
+                    .of(object)
+                    .filter(kept -> kept.definition() == definition
+                            && kept.name().toString().equals(subject))
+                    .isPresent();
         }
     }
 

@@ -306,20 +306,32 @@ public sealed interface Property extends CatalogEntry {
         }
     }
 
-    /**
-     * A {@code CASCADE} would have dropped it in PostgreSQL, and no statement has named it since. See {@link Sparing}.
-     *
-     * @param twin 0, or before version 6 a view whose drop is taken for that cascade
-     */
+    /** A mark that releases 0.4.0 and 0.4.1 gave the dependents of a swapped view. Only {@link EarlierSwaps} reads it. */
     @Tag(28)
     record Spared(long object, long twin) implements Property {
-        static Spared of(long object) {
-            return new Spared(object, 0);
-        }
-
         @Override
         public Key key() {
             return new Key(Kind.SPARED, object);
+        }
+    }
+
+    /**
+     * The object reads a view, but may have been made on an identical other, which a swap under release 0.4.0's rules took it from. See
+     * {@link SwappedInputs}.
+     *
+     * @param isSure whether it was made before that swap, and so not on the view that it reads
+     */
+    @Tag(130)
+    @Since(7)
+    record SwappedInput(long object, long input, long other, boolean isSure) implements Property {
+        @Override
+        public Key key() {
+            return new Key(Kind.SWAPPED_INPUT, object, input + " " + other);
+        }
+
+        @Override
+        public boolean belongsIn(Catalog catalog) {
+            return catalog.has(object) && catalog.has(input) && catalog.has(other);
         }
     }
 

@@ -20,15 +20,23 @@ import org.jspecify.annotations.Nullable;
 public final class Rights {
     private final Catalog catalog;
 
-    /** It is kept with the catalog, since what it works out is asked for each input of each stored query. */
-    final FinalTrades finalTrades;
+    private volatile @Nullable SwappedInputs swappedInputs;
 
     /** The views whose owners may no longer read all that they are made of, and those that are made of such views. */
     private volatile @Nullable Set<Long> withheld;
 
     Rights(Catalog catalog) {
         this.catalog = catalog;
-        this.finalTrades = new FinalTrades(catalog);
+    }
+
+    /** It is worked out once, since it is asked about each input of each stored query. */
+    public SwappedInputs swappedInputs() {
+        SwappedInputs known = swappedInputs;
+        if (known == null) {
+            known = new SwappedInputs(catalog);
+            swappedInputs = known;
+        }
+        return known;
     }
 
     /** An index belongs to whoever owns its view. */
@@ -176,7 +184,7 @@ public final class Rights {
             }
         }
         // Whoever owns them, since they would pass its rows on.
-        found.addAll(Dependents.of(found, catalog, finalTrades::statedInputs));
+        found.addAll(Dependents.of(found, catalog, swappedInputs()::statedInputs));
         return found;
     }
 
@@ -184,7 +192,7 @@ public final class Rights {
         return references.stream()
                 .filter(input ->
                         (wording.mentions().isEmpty() || wording.names(input)) && catalog.hasRelation(input.relation()))
-                .flatMap(input -> finalTrades.statedInputs(query, input.relation()).stream())
+                .flatMap(input -> swappedInputs().statedInputs(query, input.relation()).stream())
                 .allMatch(input -> allows(role, Privilege.SELECT, input));
     }
 
@@ -196,7 +204,7 @@ public final class Rights {
             long caller, long role, long query, Wording wording, List<Reference> references, Set<List<Long>> visited) {
         return mayReadNamed(role, query, wording, references)
                 && wording.inlined()
-                        .flatMap(id -> finalTrades.statedInputs(query, id).stream())
+                        .flatMap(id -> swappedInputs().statedInputs(query, id).stream())
                         .flatMap(id -> catalog.inlined(id).stream())
                         .allMatch(inner -> {
                             long reader = inner.asInvoker() ? caller : ownerOf(inner.id());

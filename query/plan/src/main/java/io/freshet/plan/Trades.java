@@ -2,7 +2,6 @@ package io.freshet.plan;
 
 import io.freshet.plan.access.Need;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +15,8 @@ import java.util.stream.Stream;
  * While the two have the same rows, only DDL can tell.
  *
  * <ul>
- *   <li>Dropping the twin with {@code CASCADE} confirms the trade. PostgreSQL would have dropped those dependents, so they are
- *       {@link Sparing spared}.
+ *   <li>Dropping the twin with {@code CASCADE} drops those dependents, and leaves the other view in place. Since their inputs are still
+ *       there, they can be {@link KeptViews kept}.
  *   <li>Before any other statement replaces, drops or builds on either view, the two trade back.
  * </ul>
  */
@@ -54,15 +53,23 @@ public final class Trades {
     }
 
     private Stream<Long> statedInputs(long reader, long relation) {
-        return catalog.rights().finalTrades.statedInputs(reader, relation).stream()
-                .map(input -> keeping(input).map(Property.Traded::twin).orElse(input));
+        return catalog.rights().swappedInputs().statedInputs(reader, relation).stream()
+                .map(this::stated);
+    }
+
+    /** The view that this one's dependents were made on. */
+    long stated(long view) {
+        return keeping(view).map(Property.Traded::twin).orElse(view);
+    }
+
+    /** The views that stay when these are dropped, though their dependents go. */
+    public List<Long> heirsOf(Set<Long> dropped) {
+        return confirmedBy(dropped).map(Property.Traded::object).toList();
     }
 
     /** For each twin, the view that its dependents have once it is dropped. */
     public Map<Long, Long> heirs() {
-        Map<Long, Long> heirs = new HashMap<>(catalog.rights().finalTrades.heirs());
-        open().forEach(trade -> heirs.put(trade.twin(), trade.object()));
-        return heirs;
+        return open().collect(Collectors.toMap(Property.Traded::twin, Property.Traded::object));
     }
 
     Optional<Property.Traded> keeping(long view) {
@@ -96,7 +103,6 @@ public final class Trades {
 
     /** Keeps a statement from committing beside a trade, or a trade back, of a view that it drops or replaces. */
     public List<Premise> guards(List<Premise> premises, List<CatalogChange> changes) {
-
         Set<Long> dropped = dropped(changes);
         Set<Long> named = named(premises);
         return Stream.<Premise>concat(
@@ -111,7 +117,7 @@ public final class Trades {
                 .toList();
     }
 
-    Stream<Property.Traded> confirmedBy(Set<Long> dropped) {
+    private Stream<Property.Traded> confirmedBy(Set<Long> dropped) {
         return open().filter(trade -> dropped.contains(trade.twin()) && !dropped.contains(trade.object()));
     }
 
@@ -137,7 +143,7 @@ public final class Trades {
                 .collect(Collectors.toSet());
     }
 
-    static boolean cascades(List<Premise> premises) {
+    private static boolean cascades(List<Premise> premises) {
         return premises.contains(new Premise.KnowsDependents());
     }
 

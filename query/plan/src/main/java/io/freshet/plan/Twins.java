@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tools such as dbt rebuild a view by making it under another name, swapping the names, and dropping the old one with all that depends
@@ -66,35 +67,42 @@ public final class Twins {
     }
 
     /** Whether nothing would be lost if one view took the place of another. */
-    public boolean canStandFor(long old, long made) {
-        return areAlike(old, made) && Dependents.withSinks(made, catalog).isEmpty();
+    private boolean canStandFor(long old, long made) {
+        SwappedInputs swapped = catalog.rights().swappedInputs();
+        return areAlike(old, made)
+                && Dependents.withSinks(made, catalog).isEmpty()
+                && !swapped.involve(old)
+                && !swapped.involve(made);
     }
 
-    boolean areAlike(long old, long made) {
-        return catalog.inlined(made).filter(view -> isAlike(old, view)).isPresent()
-                || catalog.viewOfRelation(made)
-                        .filter(view -> isAlike(old, view))
+    private boolean areAlike(long old, long made) {
+        ViewDef stored = steady(made);
+        ViewDef present = steady(old);
+        return stored != null
+                ? present != null && areAlike(present, stored)
+                : catalog.inlined(made)
+                        .flatMap(view -> catalog.inlined(old).filter(other -> areAlike(other, view)))
                         .isPresent();
     }
 
-    public boolean isAlike(long old, InlinedDef made) {
-        return made instanceof InlinedDef.PlainView
-                && catalog.inlined(old).orElse(null) instanceof InlinedDef.PlainView view
-                && view.isWrittenAs(made);
+    private @Nullable ViewDef steady(long relation) {
+        return catalog.viewOfRelation(relation)
+                .filter(view -> catalog.replacements().draftOf(view).isEmpty())
+                .orElse(null);
     }
 
-    public boolean isAlike(long old, ViewDef made) {
-        ViewDef view = catalog.viewOfRelation(old).orElse(null);
-        return view != null
-                && view.meansTheSameAs(made)
-                && view.words().mentions().equals(made.words().mentions())
-                && Objects.equals(view.timeZone(), made.timeZone())
-                && Stream.of(view, made)
-                        .allMatch(each -> catalog.replacements().draftOf(each).isEmpty());
+    static boolean areAlike(InlinedDef old, InlinedDef made) {
+        return old instanceof InlinedDef.PlainView && made instanceof InlinedDef.PlainView && old.isWrittenAs(made);
+    }
+
+    static boolean areAlike(ViewDef old, ViewDef made) {
+        return old.meansTheSameAs(made)
+                && old.words().mentions().equals(made.words().mentions())
+                && Objects.equals(old.timeZone(), made.timeZone());
     }
 
     /** Leaves a view with no more than its definition. */
-    public Stream<CatalogChange> strip(long view) {
+    Stream<CatalogChange> strip(long view) {
         return Stream.<Stream<CatalogChange>>of(
                         indexesOf(view).map(index -> new CatalogChange.DropIndex(index.id())),
                         propertiesOf(view).map(each -> new CatalogChange.UnsetProperty(each.key())),
@@ -103,7 +111,7 @@ public final class Twins {
     }
 
     /** Gives a view what {@link #strip} takes from another. */
-    public Stream<CatalogChange> pass(long from, long to) {
+    Stream<CatalogChange> pass(long from, long to) {
         return Stream.<Stream<CatalogChange>>of(
                         indexesOf(from)
                                 .map(index -> new CatalogChange.CreateIndex(
@@ -142,8 +150,7 @@ public final class Twins {
                                         trade.name().name()),
                                 new CatalogChange.Rename(other, aside.schema(), aside.name())),
                         pass(other, kept),
-                        pass(kept, other),
-                        new FinalTrades(catalog).exchangingMarks(kept, other))
+                        pass(kept, other))
                 .flatMap(changes -> changes)
                 .toList();
     }

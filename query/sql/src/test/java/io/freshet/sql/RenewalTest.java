@@ -6,14 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
-import io.freshet.core.SqlException;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
-import io.freshet.plan.FinalTrades;
 import io.freshet.plan.Plan;
-import io.freshet.plan.Property;
-import io.freshet.plan.QualifiedName;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.bind.OutdatedViews;
 import io.freshet.sql.bind.Replanner;
@@ -24,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -250,112 +245,6 @@ class RenewalTest {
         ViewDef old = store(query, "SELECT max(id) AS id FROM s.t");
 
         assertThat(renew(old).orElseThrow().view().failure()).contains("gone");
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"live", "aside"})
-    void neitherViewOfAnEarlierReleasesTradeIsReplacedWhileBothRemain(String name) {
-        for (String view : List.of("live AS TABLE s.t", "aside AS TABLE s.t", "above AS SELECT id FROM live")) {
-            catalog = catalog.apply(bind(catalog, "CREATE MATERIALIZED VIEW " + view));
-        }
-        catalog = catalog.apply(new CatalogChange.SetProperty(new Property.Spared(
-                catalog.view("above").orElseThrow().id(),
-                catalog.view("aside").orElseThrow().id())));
-        String replacement = "CREATE OR REPLACE MATERIALIZED VIEW %s AS SELECT -id AS id FROM s.t";
-
-        assertThatThrownBy(() -> bind(catalog, replacement.formatted(name))).hasMessageContaining("was made on");
-        assertThat(bind(catalog, replacement.formatted("above"))).isNotEmpty();
-        catalog = catalog.apply(bind(catalog, "DROP MATERIALIZED VIEW aside"));
-        assertThat(bind(catalog, replacement.formatted("live"))).isNotEmpty();
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"MATERIALIZED VIEW", "VIEW"})
-    void laterTradesAndDropsDoNotHideAnEarlierReleasesTrade(String kind) {
-        for (String view :
-                List.of("live AS TABLE s.t", "side AS SELECT c FROM s.t", "above AS SELECT id FROM live, side")) {
-            catalog = catalog.apply(bind(catalog, "CREATE " + kind + " " + view));
-        }
-        tradeFinally(kind, "live", "TABLE s.t", "aside");
-        tradeFinally(kind, "live", "TABLE s.t", "middle");
-        catalog = catalog.apply(bind(catalog, "DROP " + kind + " middle CASCADE"));
-        tradeFinally(kind, "side", "SELECT c FROM s.t", "other");
-        catalog = catalog.apply(bind(catalog, "DROP " + kind + " other"));
-
-        for (String change :
-                List.of("DROP %s live CASCADE", "CREATE OR REPLACE %s live AS TABLE s.t EXCEPT TABLE s.t")) {
-            assertThatThrownBy(() -> bind(catalog, change.formatted(kind))).hasMessageContaining("was made on");
-        }
-        assertThat(bind(catalog, "DROP " + kind + " live, aside CASCADE")).isNotEmpty();
-        assertThat(bind(catalog, "DROP " + kind + " side CASCADE")).isNotEmpty();
-    }
-
-    @Test
-    void aThirdViewWithThatQueryIsNoPartOfTheTrade() {
-        define("CREATE VIEW live AS TABLE s.t; CREATE VIEW above AS TABLE live");
-        define("CREATE VIEW third AS TABLE s.t; CREATE VIEW beside AS TABLE third");
-        tradeFinally("VIEW", "live", "TABLE s.t", "aside");
-
-        define("DROP VIEW third CASCADE");
-        assertThatThrownBy(() -> define("DROP VIEW live CASCADE")).hasMessageContaining("was made on");
-    }
-
-    @ParameterizedTest
-    @CsvSource({
-        "VIEW, VIEW",
-        "VIEW, MATERIALIZED VIEW",
-        "MATERIALIZED VIEW, VIEW",
-        "MATERIALIZED VIEW, MATERIALIZED VIEW"
-    })
-    void eachDependentGoesByTheRightsOfTheViewThatItWasMadeOn(String kind, String dependent) {
-        define("CREATE ROLE alice; CREATE ROLE bob; CREATE %s live AS TABLE s.t".formatted(kind));
-        define("GRANT SELECT ON live TO alice");
-        define("CREATE %1$s early AS TABLE live; CREATE %1$s remade AS SELECT id FROM live".formatted(dependent));
-        tradeFinally(kind, "live", "TABLE s.t", "aside");
-        tradeFinally(dependent, "remade", "SELECT id FROM live", "former");
-        define("CREATE %s late AS TABLE live".formatted(dependent));
-        List<String> all = List.of("early", "former", "remade", "late");
-        all.forEach(view -> define("ALTER TABLE " + view + " OWNER TO alice"));
-
-        assertThat(all).filteredOn(this::mayAliceRead).containsExactly("early", "former");
-        define("GRANT SELECT ON live TO alice; ALTER TABLE live OWNER TO bob");
-        assertThat(all).filteredOn(this::mayAliceRead).containsExactly("early", "former");
-        define("ALTER TABLE live OWNER TO freshet; ALTER TABLE aside OWNER TO bob");
-        assertThat(all).filteredOn(this::mayAliceRead).containsExactly("remade", "late");
-        define("ALTER TABLE aside OWNER TO freshet; REVOKE SELECT ON aside FROM alice");
-        assertThat(all).filteredOn(this::mayAliceRead).containsExactly("remade", "late");
-    }
-
-    private boolean mayAliceRead(String view) {
-        long alice = catalog.roles().find("alice").orElseThrow().id();
-        try {
-            var _ = Sql.bind(
-                    Sql.parse("TABLE " + view).getFirst(),
-                    new Environment(catalog, SystemObjects.NONE, ids::incrementAndGet).as(alice),
-                    List.of());
-        } catch (SqlException e) {
-            assertThat(e).hasMessageContaining("permission denied");
-            return false;
-        }
-        return catalog.rights()
-                .mayRead(
-                        alice,
-                        catalog.relationNamed(new QualifiedName(Catalog.PUBLIC, view))
-                                .orElseThrow());
-    }
-
-    private void define(String statements) {
-        Stream.of(statements.split("; ")).forEach(sql -> catalog = catalog.apply(bind(catalog, sql)));
-    }
-
-    private void tradeFinally(String kind, String name, String query, String aside) {
-        QualifiedName kept = new QualifiedName(Catalog.PUBLIC, name);
-        long old = catalog.relationNamed(kept).orElseThrow();
-        catalog = catalog.apply(bind(catalog, "CREATE %s twin AS %s".formatted(kind, query)));
-        catalog = catalog.apply(bind(catalog, "ALTER TABLE %s RENAME TO %s".formatted(name, aside)));
-        long twin =
-                catalog.relationNamed(new QualifiedName(Catalog.PUBLIC, "twin")).orElseThrow();
-        catalog = catalog.apply(new FinalTrades(catalog).making(new CatalogChange.Trade(old, twin, kept)));
     }
 
     @Test

@@ -56,6 +56,7 @@ final class CatalogBudget {
     /** Drops, stops, and the steps that renew a view or end its replacement, which must never be kept from their end. */
     private static boolean isUpkeep(CatalogChange change) {
         return change instanceof CatalogChange.DropView
+                || change instanceof CatalogChange.KeepDropped
                 || change instanceof CatalogChange.DropTable
                 || change.endedSink().isPresent()
                 || change instanceof Premise

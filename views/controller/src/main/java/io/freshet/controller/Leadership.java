@@ -25,6 +25,7 @@ import io.freshet.core.Check;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.EarlierSwaps;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.Property;
 import io.freshet.plan.ViewDef;
@@ -99,6 +100,7 @@ final class Leadership {
     private long declaredVersion = -1;
     private boolean isUnsettled = true;
     private boolean placing;
+    private boolean isConverting;
 
     Leadership(
             Env env,
@@ -400,6 +402,10 @@ final class Leadership {
         watchers.describe(groups);
         histories.observe(groups);
         switchovers.advance(groups);
+        if (!isConverting && EarlierSwaps.areDueIn(state.catalog())) {
+            isConverting = true;
+            desk.change(EarlierSwaps::conversion, () -> isConverting = false);
+        }
         admissions.remap(moves.next(state.moments().lastSeq(), state.catalog(), groups));
         finder.observeLoad(groups.stream()
                 .mapToLong(Group::stepMicros)

@@ -7,6 +7,7 @@ import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.KeptView;
 import io.freshet.plan.Replacements;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
@@ -48,8 +49,10 @@ final class Switchovers {
     private final ControllerState state;
     private final CatalogDesk desk;
     private final StoreInspector stores;
+    private final long retiredNanos;
     private final long keptNanos;
     private final Map<Long, Long> retiredAt = new HashMap<>();
+    private final Map<Long, Long> droppedAt = new HashMap<>();
     private final Map<Long, Long> preparedAt = new HashMap<>();
 
     private final DraftProgress progress = new DraftProgress();
@@ -61,7 +64,8 @@ final class Switchovers {
         this.state = state;
         this.desk = desk;
         this.stores = new StoreInspector(env);
-        this.keptNanos = env.config().get(ClusterSetting.VIEWS_RETIRED).toNanos();
+        this.retiredNanos = env.config().get(ClusterSetting.VIEWS_RETIRED).toNanos();
+        this.keptNanos = env.config().get(ClusterSetting.VIEWS_KEPT).toNanos();
     }
 
     void advance(List<Group> groups) {
@@ -69,8 +73,8 @@ final class Switchovers {
         if (unanswered > 0) {
             return;
         }
-        forgetOldest(replacements.retired());
-        overdue(replacements.requestedAt(Replacements.Stage.PREPARED), preparedAt, COMMIT_PATIENCE.toNanos())
+        forgetOldest(state.catalog());
+        overdue(idsOf(replacements.requestedAt(Replacements.Stage.PREPARED)), preparedAt, COMMIT_PATIENCE.toNanos())
                 .findFirst()
                 .ifPresent(this::giveUpPrepared);
         if (replacements.drafts().isEmpty()) {
@@ -199,9 +203,15 @@ final class Switchovers {
         }
     }
 
-    private void forgetOldest(List<ViewDef> retired) {
-        List<CatalogChange> expired = overdue(retired, retiredAt, keptNanos)
-                .<CatalogChange>map(CatalogChange.ForgetRetired::new)
+    private void forgetOldest(Catalog catalog) {
+        List<Long> drops = catalog.kept().all().stream()
+                .map(KeptView::droppedIn)
+                .distinct()
+                .toList();
+        List<CatalogChange> expired = Stream.<CatalogChange>concat(
+                        overdue(idsOf(catalog.replacements().retired()), retiredAt, retiredNanos)
+                                .map(CatalogChange.ForgetRetired::new),
+                        overdue(drops, droppedAt, keptNanos).map(CatalogChange.ForgetKept::new))
                 .toList();
         if (!expired.isEmpty()) {
             submit(expired);
@@ -214,9 +224,12 @@ final class Switchovers {
         change(new CatalogChange.AbandonDrafts(request, NEVER_COMMITTED));
     }
 
-    /** The ids of those that this leader first saw among them too long ago. */
-    private Stream<Long> overdue(List<ViewDef> views, Map<Long, Long> seenAt, long patienceNanos) {
-        List<Long> ids = views.stream().map(ViewDef::id).toList();
+    private static List<Long> idsOf(List<ViewDef> views) {
+        return views.stream().map(ViewDef::id).toList();
+    }
+
+    /** Those that this leader first saw among them too long ago. */
+    private Stream<Long> overdue(List<Long> ids, Map<Long, Long> seenAt, long patienceNanos) {
         seenAt.keySet().retainAll(new HashSet<>(ids));
         ids.forEach(id -> seenAt.putIfAbsent(id, env.nanoTime()));
         return ids.stream().filter(id -> env.nanoTime() - seenAt.getOrDefault(id, env.nanoTime()) > patienceNanos);

@@ -10,6 +10,7 @@ import io.freshet.plan.ObjectKind;
 import io.freshet.plan.Premise;
 import io.freshet.plan.Reference;
 import io.freshet.plan.SinkDef;
+import io.freshet.plan.Trades;
 import io.freshet.plan.ViewDef;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,6 +30,12 @@ final class Cascade {
 
     /** The ids of those, and of their definitions. */
     private final Set<Long> ids = new HashSet<>();
+
+    /** The same for the views that stay in place of a dropped twin. Their dependents were made on that. */
+    private final Set<Long> heirs = new HashSet<>();
+
+    /** What the statement doesn't name. */
+    private final Set<Long> dependents = new HashSet<>();
 
     private final List<Predicate<ViewDef>> reached = new ArrayList<>();
 
@@ -70,6 +77,7 @@ final class Cascade {
             context.readDefinition(id, object.toString());
             notices.add("drop cascades to " + object);
             drop(object);
+            dependents.add(id);
         }
     }
 
@@ -77,17 +85,24 @@ final class Cascade {
     void reachDependents() {
         for (int known = -1; known < ids.size(); ) {
             known = ids.size();
+            for (long heir : new Trades(catalog).heirsOf(ids)) {
+                heirs.add(heir);
+                catalog.viewOfRelation(heir).ifPresent(view -> heirs.add(view.id()));
+            }
+            Set<Long> inputs = new HashSet<>(ids);
+            inputs.addAll(heirs);
             reach(
-                    view -> view.plan().readsAny(ids) || view.words().inlined().anyMatch(ids::contains),
-                    input -> ids.contains(input.relation()));
+                    view -> view.plan().readsAny(inputs)
+                            || view.words().inlined().anyMatch(inputs::contains),
+                    input -> inputs.contains(input.relation()));
             catalog.inlined().forEach(each -> {
-                if (each.query().wording().held().anyMatch(ids::contains)) {
+                if (each.query().wording().held().anyMatch(inputs::contains)) {
                     reach(each.id());
                 }
             });
         }
         for (SinkDef sink : catalog.sinks()) {
-            if (ids.contains(sink.relation())) {
+            if (ids.contains(sink.relation()) || heirs.contains(sink.relation())) {
                 reach(sink.id());
             }
         }
@@ -115,12 +130,14 @@ final class Cascade {
         // Views come after what they read, so the reverse order drops dependents first.
         List.copyOf(catalog.views()).reversed().stream()
                 .filter(view -> ids.contains(view.id()))
-                .forEach(view -> changes.add(new CatalogChange.DropView(view.relation())));
+                .forEach(
+                        view -> changes.addAll(dropping(view.relation(), new CatalogChange.DropView(view.relation()))));
         for (CatalogObject object : dropped.stream()
                 .sorted(Comparator.comparing(each -> each.kind() == ObjectKind.SCHEMA))
                 .toList()) {
             switch (object.kind()) {
-                case VIEW, FUNCTION -> changes.add(new CatalogChange.DropInlined(object.id()));
+                case VIEW -> changes.addAll(dropping(object.id(), new CatalogChange.DropInlined(object.id())));
+                case FUNCTION -> changes.add(new CatalogChange.DropInlined(object.id()));
                 case SINK -> changes.add(new CatalogChange.DropSink(object.id()));
                 case INDEX -> changes.add(new CatalogChange.DropIndex(object.id()));
                 case TABLE ->
@@ -131,5 +148,12 @@ final class Cascade {
             }
         }
         return changes;
+    }
+
+    /** The catalog finds out which of these still have all their inputs. */
+    private List<CatalogChange> dropping(long view, CatalogChange drop) {
+        return !heirs.isEmpty() && dependents.contains(view) && context.clusterVersion >= 7
+                ? List.of(new CatalogChange.KeepDropped(view), drop)
+                : List.of(drop);
     }
 }

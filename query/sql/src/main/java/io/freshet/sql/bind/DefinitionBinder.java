@@ -16,13 +16,13 @@ import io.freshet.plan.CatalogChange;
 import io.freshet.plan.CatalogObject;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.FilteredScan;
-import io.freshet.plan.FinalTrades;
+import io.freshet.plan.KeptView;
+import io.freshet.plan.KeptViews;
 import io.freshet.plan.ObjectKind;
 import io.freshet.plan.Plan;
 import io.freshet.plan.Premise;
 import io.freshet.plan.QualifiedName;
 import io.freshet.plan.Replacements;
-import io.freshet.plan.Sparing;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Trades;
 import io.freshet.plan.ViewDef;
@@ -175,23 +175,31 @@ final class DefinitionBinder {
     Bound createView(Statement.CreateView create) {
         String tag = "CREATE MATERIALIZED VIEW";
         ViewDef view = view(create);
-        Optional<SparedView> spared =
-                create.orReplace() ? Optional.empty() : SparedView.named(view.qualifiedName(), context);
-        if (create.ifNotExists()
-                && spared.isEmpty()
-                && lookup.relation(view.qualifiedName()).isPresent()) {
+        QualifiedName name = view.qualifiedName();
+        if (create.ifNotExists() && lookup.relation(name).isPresent()) {
             return define(tag, List.of(), List.of("relation \"" + view.name() + "\" already exists, skipping"));
         }
         if (view.relation() == view.id()) {
-            List<CatalogChange> creation = lookup.creation(
-                    new CatalogChange.CreateView(view),
-                    view.id(),
-                    view.qualifiedName().schema());
-            return build(tag, spared.map(old -> old.giveWay(view, creation)).orElse(creation));
+            return build(
+                    tag,
+                    catalog.kept()
+                            .adoptableBy(view, name)
+                            .map(this::adopting)
+                            .orElseGet(() ->
+                                    lookup.creation(new CatalogChange.CreateView(view), view.id(), name.schema())));
         }
         List<ViewDef> readers = Replanner.readersOfWholeRows(catalog, view, context.environment.newIds());
-        return build(
-                tag, Lists.concat(List.of(new CatalogChange.ReplaceView(view)), Lists.map(readers, this::replanning)));
+        return restate(
+                tag,
+                view.relation(),
+                Lists.concat(List.of(new CatalogChange.ReplaceView(view)), Lists.map(readers, this::replanning)));
+    }
+
+    /** The changes that make a view which is identical to a kept one. */
+    List<CatalogChange> adopting(KeptView kept) {
+        context.premises.add(Premise.IsKept.of(kept));
+        return lookup.creation(
+                KeptViews.adopting(kept), kept.object(), kept.name().schema());
     }
 
     /** The change that gives a view a plan which was made from its present one. */
@@ -294,6 +302,11 @@ final class DefinitionBinder {
         return tradingBack(tag).orElseGet(() -> define(tag, changes, List.of()));
     }
 
+    /** The same, for one that gives an object its query anew. */
+    Bound restate(String tag, long object, List<CatalogChange> changes) {
+        return build(tag, Lists.concat(changes, catalog.rights().swappedInputs().restating(object)));
+    }
+
     /** What must come first, if the views that have been named so far have each other's dependents. */
     Optional<Bound> tradingBack(String tag) {
         List<CatalogChange> first = new Trades(catalog).beforeBuilding(List.copyOf(context.premises));
@@ -314,14 +327,8 @@ final class DefinitionBinder {
             catalog.apply(changes);
         }
         context.premises.addAll(trades.guards(premises, changes));
-        new FinalTrades(catalog).check(premises, changes);
-        Sparing sparing = new Sparing(catalog);
-        List<CatalogChange> all = Lists.concat(changes, sparing.marking(premises, changes));
-        List<String> spared = Lists.map(
-                sparing.sparedBy(premises, changes),
-                id -> catalog.object(id).orElseThrow()
-                        + " is kept, since an identical view has taken the place of its input");
-        return context.define(tag, all, Lists.concat(notices, spared));
+        catalog.rights().swappedInputs().check(premises, changes);
+        return context.define(tag, changes, notices);
     }
 
     static Bound skip(String tag, String reason) {

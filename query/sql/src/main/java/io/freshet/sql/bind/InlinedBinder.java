@@ -83,14 +83,14 @@ final class InlinedBinder {
                         .equals(Field.names(rows.names().fields())));
         InlinedDef view = new InlinedDef.PlainView(id, name, columns, query, create.asInvoker());
         if (replaced != null) {
-            return definitions.build("CREATE VIEW", replacement(view));
+            return definitions.restate("CREATE VIEW", id, replacement(view));
         }
-        List<CatalogChange> creation = names.creation(new CatalogChange.DefineInlined(view), id, name.schema());
         return definitions.build(
                 "CREATE VIEW",
-                SparedView.named(name, context)
-                        .map(old -> old.giveWay(view, creation))
-                        .orElse(creation));
+                catalog.kept()
+                        .adoptableBy(view, name)
+                        .map(definitions::adopting)
+                        .orElseGet(() -> names.creation(new CatalogChange.DefineInlined(view), id, name.schema())));
     }
 
     /** What a view's query gives today. An upgrade may have changed a column's collation or length since it was stored. */
@@ -171,8 +171,9 @@ final class InlinedBinder {
                 create.quoted(),
                 header.text(),
                 stored(create.text(), body.toInput(context, null).rel().toPlan(), false));
-        return definitions.build(
+        return definitions.restate(
                 "CREATE FUNCTION",
+                id,
                 replaced == null
                         ? Lists.concat(List.of(new CatalogChange.DefineInlined(function)), names.ownership(id))
                         : replacement(function));

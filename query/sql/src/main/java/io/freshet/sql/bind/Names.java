@@ -156,12 +156,8 @@ final class Names {
 
     /** The change that makes a table or view, and those that give it its owner and its first grants. */
     List<CatalogChange> creation(CatalogChange create, long relation, String schema) {
-        return creation(List.of(create), relation, schema);
-    }
-
-    List<CatalogChange> creation(List<CatalogChange> making, long relation, String schema) {
         return Stream.of(
-                        making,
+                        List.of(create),
                         ownership(relation),
                         Lists.map(
                                 catalog.rights().renounced(role),

@@ -9,7 +9,6 @@ import io.freshet.plan.ColumnDef;
 import io.freshet.plan.ObjectKind;
 import io.freshet.plan.Premise;
 import io.freshet.plan.Property;
-import io.freshet.plan.QualifiedName;
 import io.freshet.plan.SchemaDef;
 import io.freshet.plan.access.Need;
 import io.freshet.plan.access.Privilege;
@@ -230,12 +229,7 @@ final class ObjectBinder {
             return List.of(new CatalogChange.Rename(object.id(), null, acceptable(name)));
         }
         names.require(new Need(Privilege.CREATE, names.schema(schema)));
-        CatalogChange.Rename rename = new CatalogChange.Rename(object.id(), schema, name);
-        return object.kind() == ObjectKind.VIEW || object.kind() == ObjectKind.MATERIALIZED_VIEW
-                ? SparedView.named(new QualifiedName(schema, name), context)
-                        .map(old -> old.giveWay(object, rename))
-                        .orElse(List.of(rename))
-                : List.of(rename);
+        return List.of(new CatalogChange.Rename(object.id(), schema, name));
     }
 
     /** As in PostgreSQL, nobody gets an object in this way who could not have made it, unless a superuser says so. */

@@ -13,6 +13,7 @@ import io.freshet.cli.status.Admin;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.CreationOrder;
+import io.freshet.plan.EarlierSwaps;
 import io.freshet.plan.Padding;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.Property;
@@ -202,7 +203,9 @@ public final class NewHistory {
     }
 
     private List<CatalogChange> definitions(ClusterConfig config) {
-        Catalog catalog = new Trades(Catalog.of(manifest.catalog()).switched()).asStated();
+        Catalog saved = Catalog.of(manifest.catalog()).switched();
+        Catalog catalog = new Trades(EarlierSwaps.areDueIn(saved) ? saved.apply(EarlierSwaps.conversion(saved)) : saved)
+                .asStated();
         List<CatalogChange> changes = new ArrayList<>();
         // A PostgreSQL source has no rows in the backup, and starts with a new snapshot once all else is defined.
         List<PostgresSourceDef> followed = catalog.followed().stream()
@@ -222,7 +225,7 @@ public final class NewHistory {
                         changes.add(new CatalogChange.CreateSink(RealTargets.restored(sink, original, config))));
         catalog.roles().recreation().forEach(change -> changes.add(new CatalogChange.ChangeRole(change)));
         catalog.properties(Property.class)
-                .filter(Property::isDeclared)
+                .filter(property -> property.isDeclared() || property instanceof Property.SwappedInput)
                 .forEach(property -> changes.add(new CatalogChange.SetProperty(property)));
         followed.forEach(source -> changes.add(new CatalogChange.AlterSource(source)));
         return changes;

@@ -8,7 +8,6 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
-import io.freshet.expr.Exprs;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.gateway.async.Futures;
@@ -18,10 +17,10 @@ import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.copy.CopyEncoder;
 import io.freshet.gateway.copy.CopyOptionsParser;
 import io.freshet.gateway.query.Answer;
+import io.freshet.gateway.query.CatchingUp;
 import io.freshet.gateway.query.Constants;
 import io.freshet.gateway.query.QueryExplainer;
 import io.freshet.gateway.query.QueryRunner;
-import io.freshet.gateway.query.Snapshot;
 import io.freshet.gateway.query.ViewExplainer;
 import io.freshet.gateway.rows.RowCursor;
 import io.freshet.gateway.rows.RowSource;
@@ -50,6 +49,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** SELECT and SUBSCRIBE: on their own, in a COPY, or behind a cursor. */
@@ -160,41 +160,11 @@ final class Reads {
 
     /** Waits until the view has all that was committed before now. One that the transaction has made is computed when it is read. */
     CompletableFuture<Result> refresh(Job job, ViewDef view, Catalog bound) {
-        Cluster cluster = session.cluster;
-        long[] firstTick = {Long.MAX_VALUE};
-        return Futures.repeat(() -> !session.transactions.current().isStored(view)
-                        ? Futures.stop()
-                        : job.await(cluster.controller().takeMoments()).thenCompose(moments -> {
-                            firstTick[0] =
-                                    Math.min(firstTick[0], moments.getFirst().tickMicros());
-                            Moment fresh = moments.stream()
-                                    .filter(moment -> moment.tickMicros() >= firstTick[0]
-                                            && moment.frontier().hasAll(view.sources()))
-                                    .findFirst()
-                                    .orElse(null);
-                            // If the name has passed to another view before that moment, it is the other that must get
-                            // there.
-                            if (cluster.catalog().view(view.id()).isEmpty()
-                                    || (fresh != null && !fresh.isNamedBy(bound.version()))) {
-                                throw Cluster.namesChanged();
-                            }
-                            return fresh == null
-                                    ? Futures.againAfter(job.sleep(Snapshot.RETRY_DELAY))
-                                    : namingRows(
-                                                    job,
-                                                    List.of(view),
-                                                    cluster.stoppedReads()
-                                                            .watch(
-                                                                    view,
-                                                                    job.await(cluster.mirror()
-                                                                            .read(
-                                                                                    view,
-                                                                                    Exprs.FALSE,
-                                                                                    fresh.frontier()
-                                                                                            .restrict(
-                                                                                                    view.sources())))))
-                                            .thenApply(_ -> false);
-                        }))
+        // If the name has passed to another view before that moment, it is the other that must get there.
+        Predicate<Moment> isMeant = moment -> moment.isNamedBy(bound.version());
+        return (session.transactions.current().isStored(view)
+                        ? namingRows(job, List.of(view), CatchingUp.await(session.cluster, job, view, isMeant))
+                        : Futures.done())
                 .thenApply(_ -> new Result.Tag("REFRESH MATERIALIZED VIEW"));
     }
 

@@ -77,6 +77,9 @@ public final class Feed implements AutoCloseable {
     /** Whether the store has dropped its view, and only a later catalog can tell if the name still stands for one. */
     private boolean awaitsCatalog;
 
+    /** See {@link Terms#areSuspendedIn}. Its updates wait as they do for a slow reader. */
+    private boolean isSuspended;
+
     /** Whether it was opened without an update, and has had no notice since. */
     private boolean isUntold;
 
@@ -222,7 +225,7 @@ public final class Feed implements AutoCloseable {
         try {
             checkPrivilege();
             letGo();
-            Update update = failure == null ? next() : null;
+            Update update = failure == null && !isSuspended ? next() : null;
             checkTime(update == null ? null : update.moment());
             if (update != null && delivered == null) {
                 begun.complete(Done.DONE);
@@ -326,6 +329,10 @@ public final class Feed implements AutoCloseable {
                 var _ = cluster.history().resumed(after.without(Frontier.VIEWPOINT));
             }
             allowedAtVersion = catalog.version();
+            if (isSuspended) {
+                onReady.accept(this);
+            }
+            isSuspended = terms.areSuspendedIn(catalog);
         }
     }
 
@@ -366,7 +373,9 @@ public final class Feed implements AutoCloseable {
         }
         // A subscription stands nowhere while it moves to its view's next definition or shard.
         Moment latest = Optional.ofNullable(subscription.latest()).orElse(delivered);
-        Optional<Lag> lag = latest != null ? Lag.ifStalled(cluster, user, view, latest) : leastLag(now);
+        Optional<Lag> lag = isSuspended
+                ? suspension(now)
+                : latest != null ? Lag.ifStalled(cluster, user, view, latest) : leastLag(now);
         if (lag.isPresent()) {
             owesSilence |= isUntold && delivered == null;
             isUntold = false;
@@ -390,6 +399,12 @@ public final class Feed implements AutoCloseable {
             first = new Update(delivered, List.of());
             wakeReader();
         }
+    }
+
+    private Optional<Lag> suspension(long now) {
+        long millis = TimeUnit.NANOSECONDS.toMillis(now - (delivered == null ? openedAt : lineAt));
+        return Optional.of(new Lag(view.name(), millis, true, "an identical CREATE, since a CASCADE has dropped it"))
+                .filter(_ -> now - spokeAt > NOTICE_GAP_NANOS);
     }
 
     /** With no moment of the view here, the client's rows are at least as old as its wait, and as the frontier that it came with. */

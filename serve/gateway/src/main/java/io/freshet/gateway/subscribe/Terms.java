@@ -79,6 +79,11 @@ public record Terms(
                         && catalog.relationNamed(name.name()).isPresent());
     }
 
+    /** Whether its view has been dropped, and may yet be adopted. Until then, nobody has any right to it. */
+    boolean areSuspendedIn(Catalog catalog) {
+        return premises.stream().flatMap(premise -> premise.found().stream()).anyMatch(catalog.kept()::has);
+    }
+
     /** Whether its names mean what they did. */
     boolean holdIn(Catalog catalog) {
         return firstBroken(catalog).isEmpty();
@@ -102,6 +107,9 @@ public record Terms(
 
     /** Fails once the name means something else, or the user has lost its rights. */
     void check(Catalog catalog, User user) {
+        if (areSuspendedIn(catalog)) {
+            return;
+        }
         firstBroken(catalog).ifPresent(premise -> {
             throw isDropped(premise, catalog)
                     ? new SqlException(SqlState.UNDEFINED_TABLE, "view \"" + premise.subject() + "\" has been dropped")

@@ -140,9 +140,11 @@ public final class Definitions {
             }
         }
         if (more.size() == 1 && more.getFirst() instanceof CatalogChange.Rename rename) {
-            Optional<List<CatalogChange>> trade = new Twins(overlaid).insteadOf(rename, base);
-            if (trade.isPresent()) {
-                apply(trade.get());
+            Optional<List<CatalogChange>> instead = new Twins(overlaid)
+                    .insteadOf(rename, base)
+                    .or(() -> overlaid.kept().insteadOf(rename, base));
+            if (instead.isPresent()) {
+                apply(instead.get());
                 return List.of();
             }
         }
@@ -277,6 +279,7 @@ public final class Definitions {
         return sources.settle(job)
                 .thenCompose(_ -> awaitTurn(job))
                 .thenCompose(_ -> landInputs(job))
+                .thenCompose(_ -> AdoptedViews.catchUp(cluster, job, changes))
                 .thenCompose(_ -> isJoint || !CatalogChange.onlyReplace(changes) ? fillAhead(job) : Futures.done())
                 // Only the controller can lift a fence, so none goes up on a table in use while it is away.
                 .thenCompose(_ -> isJoint
@@ -405,6 +408,8 @@ public final class Definitions {
                         .thenCompose(_ -> CompletableFuture.<Catalog>failedFuture(failure)))
                 .thenCompose(changed -> {
                     prepared.forget();
+                    // The stores go on having those that are kept.
+                    droppedViews.removeIf(view -> changed.view(view).isPresent());
                     landed = Futures.all(fences.stream()
                             .filter(fence -> fence.joint() != null)
                             .flatMap(fence ->

@@ -243,20 +243,26 @@ class ToolsTest {
 
     /** These are statements of the kinds that dbt sends for models that are views and materialized views. */
     @Test
-    void readersSeeNoGapWhileUnchangedModelsAreRebuilt() throws Exception {
+    void unchangedModelsAreRebuiltWithoutAFillOrAWrongAnswer() throws Exception {
         try (Client builder = new Client(cluster.connect(1));
                 Client reader = new Client(cluster.connect(2))) {
             builder.run("CREATE SCHEMA IF NOT EXISTS \"models\"");
             buildModels(builder, 9);
+            String identity = "SELECT 'models.counted'::regclass::oid";
+            String first = reader.value(identity);
             CompletableFuture<Void> rebuilt =
                     CompletableFuture.runAsync(() -> IntStream.range(0, 5).forEach(_ -> buildModels(builder, 9)));
             while (!rebuilt.isDone()) {
-                assertThat(
-                                reader.value(
-                                        "SELECT staged.id, counted.n, shown.n FROM models.staged, models.counted, models.shown WHERE id = 2"))
-                        .isEqualTo("2|2|2");
+                assertThat(reader.value("SELECT id FROM models.staged WHERE id = 2"))
+                        .isEqualTo("2");
+                // As in PostgreSQL, the others are gone between the CASCADE and their turn.
+                assertThat(reader.error(
+                                "SELECT 1 / (counted.n = 2 AND shown.n = 2)::int FROM models.counted, models.shown"))
+                        .matches("no error|42P01.*");
             }
             rebuilt.join();
+            assertThat(reader.value(identity)).isEqualTo(first);
+            assertThat(reader.value("TABLE models.shown")).isEqualTo("2");
 
             buildModels(builder, 9, "-count(*)");
             assertThat(reader.value("TABLE models.shown")).isEqualTo("-2");

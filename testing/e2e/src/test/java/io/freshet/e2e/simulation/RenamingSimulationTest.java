@@ -151,6 +151,11 @@ class RenamingSimulationTest {
                 CREATE %1$s twin AS %3$s; GRANT SELECT ON twin TO after;
                 ALTER TABLE %2$s RENAME TO backup; ALTER TABLE twin RENAME TO %2$s""".formatted(kind, name, query));
         succeed(one, "DROP " + kind + " backup CASCADE");
+        assertThat(two.run("TABLE top").state()).isEqualTo("42P01");
+        if (name.equals("live")) {
+            succeed(one, "CREATE MATERIALIZED VIEW above AS TABLE live; CREATE VIEW plain AS TABLE live");
+        }
+        succeed(one, "CREATE MATERIALIZED VIEW top AS TABLE plain");
         succeed(one, "INSERT INTO a.item VALUES (2)");
 
         assertThat(succeed(two, "SELECT concat_ws(' ', top.n, above.n) FROM top, above"))

@@ -130,6 +130,7 @@ class RightsSimulationTest {
                 ALTER TABLE pay RENAME TO backup; ALTER TABLE twin RENAME TO pay""");
         succeed(ana, "DECLARE c CURSOR FOR SUBSCRIBE shown; FETCH 2 FROM c");
         succeed(admin, "DROP MATERIALIZED VIEW backup CASCADE");
+        succeed(admin, "CREATE VIEW shown WITH (security_invoker) AS TABLE pay; GRANT SELECT ON shown TO ana");
         succeed(admin, "GRANT INSERT ON a.pay TO ana");
         succeed(ana, "FETCH 2 FROM c");
 

@@ -1,0 +1,96 @@
+package io.freshet.plan;
+
+import java.util.stream.Collectors;
+import java.util.HashSet;
+import java.util.Set;
+import io.freshet.core.ClusterVersion;
+import io.freshet.plan.Property.Spared;
+import io.freshet.plan.Property.SwappedInput;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Converts the {@link Spared} marks of releases 0.4.0 and 0.4.1, once, after which their objects are like any other.
+ *
+ * <p>Under 0.4.0's rules an identical swap passed the old view's dependents to the new one for good, and marked them with the old view's id.
+ * Each later swap of any of their inputs overwrote that. So a marked dependent may have been made on any view that is identical to its input.
+ */
+public final class EarlierSwaps {
+    private EarlierSwaps() {}
+
+    public static boolean areDueIn(Catalog catalog) {
+        return ClusterVersion.spoken() >= 7
+                && catalog.properties(Spared.class).findAny().isPresent();
+    }
+
+    public static List<CatalogChange> conversion(Catalog catalog) {
+        return Stream.<CatalogChange>concat(
+                        catalog.properties(Spared.class)
+                                .flatMap(mark -> swapsOf(mark, catalog))
+                                .map(CatalogChange.SetProperty::new),
+                        catalog.properties(Spared.class).map(mark -> new CatalogChange.UnsetProperty(mark.key())))
+                .toList();
+    }
+
+    /** What 0.4.1 went by, for a catalog that has yet to be converted: the marks whose twins remain. */
+    static Stream<SwappedInput> unconverted(Catalog catalog) {
+        return catalog.properties(Spared.class)
+                .filter(mark -> mark.twin() != 0 && catalog.has(mark.twin()))
+                .flatMap(mark -> swapsOf(mark, catalog));
+    }
+
+    /** A mark without a twin is on what PostgreSQL would have dropped, so that may go on reading what it does. */
+    private static Stream<SwappedInput> swapsOf(Spared mark, Catalog catalog) {
+        long dependent = mark.object();
+        boolean isAsMade = catalog.versionOf(dependent) == 0;
+        Trades trades = new Trades(catalog);
+        return inputsOf(dependent, catalog)
+                .filter(_ -> mark.twin() != 0)
+                .flatMap(input -> lookalikesOf(input, catalog)
+                        .filter(other -> !other.equals(input) && other != trades.stated(input))
+                        .filter(other -> !isOfAnotherSwap(other, input, catalog))
+                        .map(other -> new SwappedInput(dependent, input, other, isAsMade && other == mark.twin())));
+    }
+
+    /** Whether the marks show that a view has traded places with a third, and not with this input. */
+    private static boolean isOfAnotherSwap(long view, long input, Catalog catalog) {
+        Set<Long> lookalikes = lookalikesOf(input, catalog).collect(Collectors.toSet());
+        Set<Long> partners = new HashSet<>();
+        catalog.properties(Spared.class)
+                .filter(mark -> lookalikes.contains(mark.twin()))
+                .forEach(mark -> inputsOf(mark.object(), catalog)
+                        .filter(lookalikes::contains)
+                        .forEach(read -> {
+                            if (read == view || mark.twin() == view) {
+                                partners.add(read == view ? mark.twin() : read);
+                            }
+                        }));
+        return !partners.isEmpty() && !partners.contains(input);
+    }
+
+    private static Stream<Long> inputsOf(long dependent, Catalog catalog) {
+        return Stream.of(
+                        catalog.viewOfRelation(dependent).stream().flatMap(Dependents::inputsOf),
+                        catalog.inlined(dependent).stream()
+                                .flatMap(each -> each.query().inputs()),
+                        catalog.sink(dependent).stream().map(SinkDef::relation))
+                .flatMap(ids -> ids)
+                .distinct();
+    }
+
+    /** Materialized views count even while they are planned again, one after the other. */
+    private static Stream<Long> lookalikesOf(long input, Catalog catalog) {
+        return Stream.concat(
+                catalog.viewOfRelation(input).stream()
+                        .flatMap(view -> catalog.views().stream()
+                                .filter(other -> view.sql().equals(other.sql())
+                                        && view.words()
+                                                .mentions()
+                                                .equals(other.words().mentions()))
+                                .map(ViewDef::relation)),
+                catalog.inlined(input).stream()
+                        .flatMap(view -> catalog.inlined().stream()
+                                .filter(other -> Twins.areAlike(view, other))
+                                .map(InlinedDef::id)));
+    }
+}
