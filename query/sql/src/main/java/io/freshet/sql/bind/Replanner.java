@@ -134,10 +134,10 @@ public final class Replanner {
      */
     public static List<CatalogChange.Replanned> renew(
             Catalog catalog, List<ViewDef> views, Consumer<ViewDef> check, LongSupplier newIds) {
-        Replanner replanner = new Replanner(catalog, view -> !view.isOfThisDialect(), FOR_THIS_RELEASE, check, newIds);
         ViewDef first = views.getFirst();
         if (!first.isOfThisDialect()) {
-            return replanner.changesTo(views);
+            return new Replanner(catalog, view -> !view.isOfThisDialect(), FOR_THIS_RELEASE, check, newIds)
+                    .changesTo(views);
         }
         if (OutdatedViews.holdsReplacedQueries(first, OutdatedViews.editionsIn(catalog))
                 || OutdatedViews.readsRetired(first, catalog)) {
@@ -150,8 +150,9 @@ public final class Replanner {
             return new Replanner(catalog, view -> view.id() == first.id(), FOR_POSTGRES, check, newIds)
                     .changesTo(catalog.views());
         }
-        return replanner.withOtherRows(first).map(planned -> new CatalogChange.Replanned(first.id(), planned)).stream()
-                .toList();
+        return new Replanner(catalog, _ -> false, "can't follow the columns that its inputs have gained", check, newIds)
+                .withOtherRows(first).map(planned -> new CatalogChange.Replanned(first.id(), planned)).stream()
+                        .toList();
     }
 
     /**
@@ -242,10 +243,10 @@ public final class Replanner {
         return Optional.of(planned).filter(_ -> planned.columns().equals(reader.columns()));
     }
 
-    /** The view planned again, if that changes its plan and nothing else. */
+    /** The view planned again, if that changes its plan and nothing else. It fails if new columns give it a meaning that can't be planned. */
     private Optional<ViewDef> withOtherRows(ViewDef view) {
         return Optional.of(plan(view))
-                .filter(planned -> planned.failure() == null
+                .filter(planned -> (planned.failure() == null || seesNewColumns(view))
                         && planned.columns().equals(view.columns())
                         && !planned.plan().equals(view.plan())
                         && (new FollowedTables(catalog).usesAlteredRows(view.plan())
