@@ -12,4 +12,15 @@ Scripts: `security/restore-reopens-a-revoked-table-by-default-privileges` and `s
 
 **Not chosen.** Remembering every departed table would grow with each scratch table upstream. Withholding from all of another database's tables until `REATTACH` would silently switch the defaults off for tables that really are new.
 
-**Left.** A table that is out of the publication while its database is dumped, and returns later, counts as new. So does one that is away when the rule is made.
+## Tables that were away
+
+Scripts: `security/table-that-was-away-gets-a-later-default-privilege` and `security/table-that-was-away-at-a-dump-is-reopened-by-default-privileges`. Both were known gaps of that fix, and both leaked.
+
+**Cause.** A table that had all its defaults was not remembered, so a rule that was made while it was away reached it. And every departure was forgotten at the first tables of another database.
+
+**Fix.** Every departure is remembered, and a new rule is added to what each lacks. One ends only when its table is back: by identity or oid, or in another database by name.
+The objection above is met by a bound. Beyond 1,000, the oldest departures become one record for all oids up to theirs. That errs toward no grant, and only for a table that is older than those and is published for the first time.
+
+**Not chosen.** Giving defaults only to oids above the highest that was known when the rule was made. A table that is made first and published later, as migrations do, would get none.
+
+**Left.** A table that is renamed while it is away, and returns after a dump, counts as new. Nothing is left to know it by.

@@ -86,7 +86,7 @@ final class CatalogEdit {
             }
             case CatalogChange.KeepDropped(long id) -> next.kept.keep(id);
             case CatalogChange.ForgetKept(long version) -> next.kept.forget(kept -> kept.droppedIn() == version);
-            case CatalogChange.SetProperty(Property property) -> next.set(property);
+            case CatalogChange.SetProperty(Property property) -> set(property);
             case CatalogChange.UnsetProperty(CatalogEntry.Key key) -> next.properties.remove(key);
             case CatalogChange.ChangeRole(RoleChange role) -> {
                 roleChanges.add(role);
@@ -136,6 +136,13 @@ final class CatalogEdit {
         roleChanges.clear();
     }
 
+    private void set(Property property) {
+        if (property instanceof Property.DefaultGrant rule && !next.properties.containsKey(rule.key())) {
+            next.followed.values().forEach(source -> new FirstGrants(next, source).withhold(rule));
+        }
+        next.set(property);
+    }
+
     private void raiseVersion(long object) {
         next.set(new Property.Version(object, next.versionOf(object) + 1));
     }
@@ -178,6 +185,9 @@ final class CatalogEdit {
         settleRoles();
         roleChanges.addAll(new FirstGrants(next, source).on(tables));
         tables.stream().filter(table -> !next.hasRelation(table.relation())).forEach(this::passComments);
+        tables.stream()
+                .filter(table -> next.table(table.source(), table.name()).isEmpty())
+                .forEach(formerNames::takeTable);
         Map<Revocation, Optional<Long>> holders = new HashMap<>();
         next.roles().all().forEach(role -> role.unsettled().forEach(each -> holders.put(each, holderOf(each))));
         next.setTables(source.name(), tables, lost);

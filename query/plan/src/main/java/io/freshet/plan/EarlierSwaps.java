@@ -1,12 +1,12 @@
 package io.freshet.plan;
 
-import java.util.stream.Collectors;
-import java.util.HashSet;
-import java.util.Set;
 import io.freshet.core.ClusterVersion;
 import io.freshet.plan.Property.Spared;
 import io.freshet.plan.Property.SwappedInput;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**

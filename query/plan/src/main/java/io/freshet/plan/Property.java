@@ -350,12 +350,21 @@ public sealed interface Property extends CatalogEntry {
     }
 
     /**
-     * A table has left this PostgreSQL source without some of its default privileges. See {@link FirstGrants}.
+     * A table has left this PostgreSQL source. See {@link FirstGrants}.
      *
+     * @param table its identity, or 0 if this stands for all of the database's tables up to the oid
      * @param database that of its {@link Upstream.Original original}, like the oid; empty if that is not known
+     * @param lacked the default privileges that it didn't have, and those that have been made since
+     * @param name null before version 7
      */
     @Tag(91)
-    record Departed(long object, long table, String database, long oid, List<RoleChange.SetPrivileges> lacked)
+    record Departed(
+            long object,
+            long table,
+            String database,
+            long oid,
+            List<RoleChange.SetPrivileges> lacked,
+            @Since(7) @Nullable String name)
             implements Property {
         @Override
         public Key key() {

@@ -137,11 +137,14 @@ public final class Rights {
     /** The grants that a relation gets when this role makes it in this schema. */
     public List<RoleChange.SetPrivileges> defaultGrants(long owner, long schema, long relation) {
         return catalog.properties(Property.DefaultGrant.class)
-                .filter(rule -> rule.object() == owner
-                        && (rule.scope() == schema || rule.scope() == CatalogObject.DATABASE.id()))
+                .filter(rule -> applies(rule, owner, schema))
                 .map(rule -> new RoleChange.SetPrivileges(
                         rule.grantee(), List.of(relation), List.of(rule.privilege()), true))
                 .toList();
+    }
+
+    static boolean applies(Property.DefaultGrant rule, long owner, long schema) {
+        return rule.object() == owner && (rule.scope() == schema || rule.scope() == CatalogObject.DATABASE.id());
     }
 
     private Set<Long> withheld() {

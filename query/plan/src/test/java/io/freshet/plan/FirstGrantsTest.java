@@ -7,6 +7,7 @@ import io.freshet.plan.access.Privilege;
 import io.freshet.plan.access.RoleChange;
 import io.freshet.plan.access.Roles;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -56,10 +57,59 @@ class FirstGrantsTest {
     }
 
     @Test
-    void nothingIsKeptOfATableThatHadItsDefaults() {
-        follow(SALARIES);
+    void itMayComeToAnotherDatabaseLater() {
+        follow(PRICES);
+        TableDef prices = table("prices", 21, "second", 7);
+        follow(prices);
+        follow(prices, table("salaries", 22, "second", 8), table("fresh", 23, "second", 9));
 
-        assertThat(catalog.properties(Property.Departed.class)).isEmpty();
+        assertThat(granted()).containsExactly("fresh");
+    }
+
+    @Test
+    void aRuleThatIsMadeWhileATableIsAwayPassesItOver() {
+        follow(SALARIES);
+        allowInserts();
+        follow(PRICES, SALARIES, table("fresh", 13, "first", 3));
+
+        assertThat(granted(Privilege.SELECT)).containsExactly("prices", "fresh");
+        assertThat(granted(Privilege.INSERT)).containsExactly("fresh");
+    }
+
+    @Test
+    void scratchTablesTakeBoundedRoomAndHideNoDeparture() {
+        int last = 2 * FirstGrants.MAX_DEPARTURES;
+        for (int first = 100; first < last; first += 100) {
+            follow(IntStream.range(first, first + 100)
+                    .mapToObj(n -> table("scratch" + n, 1000 + n, "first", n))
+                    .toArray(TableDef[]::new));
+        }
+        follow();
+        assertThat(catalog.properties(Property.Departed.class)).hasSize(FirstGrants.MAX_DEPARTURES);
+        allowInserts();
+        follow(PRICES, SALARIES, table("fresh", 13, "first", last));
+
+        assertThat(granted(Privilege.SELECT)).contains("fresh").doesNotContain("salaries");
+        assertThat(granted(Privilege.INSERT)).containsExactly("fresh");
+    }
+
+    @Test
+    void aFollowedTableThatHidesABuiltInOneWaitsForTheGateways() {
+        catalog = Catalog.empty(List.of("a"))
+                .apply(List.of(
+                        new CatalogChange.CreateSource(catalog.followed("shop").orElseThrow()),
+                        new CatalogChange.CreateTable(new TableDef(7, "a", "prices", PRICES.columns(), List.of(0)))));
+        follow(PRICES, SALARIES);
+
+        List<String> path = List.of("shop", "a");
+        assertThat(NameSearch.of(List.of("prices"), path).contestedIn(catalog)).contains("prices");
+        assertThat(NameSearch.of(List.of("salaries"), path).contestedIn(catalog))
+                .isEmpty();
+    }
+
+    private void allowInserts() {
+        catalog = catalog.apply(new CatalogChange.SetProperty(
+                new Property.DefaultGrant(Roles.FIRST_USER.id(), SOURCE, EVERYONE, Privilege.INSERT)));
     }
 
     private static TableDef table(String name, long id, String database, long oid) {
@@ -86,8 +136,12 @@ class FirstGrantsTest {
     }
 
     private List<String> granted() {
+        return granted(Privilege.SELECT);
+    }
+
+    private List<String> granted(Privilege privilege) {
         return catalog.tables().stream()
-                .filter(table -> catalog.roles().allows(EVERYONE, Privilege.SELECT, table.relation()))
+                .filter(table -> catalog.roles().allows(EVERYONE, privilege, table.relation()))
                 .map(TableDef::name)
                 .toList();
     }
