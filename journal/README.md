@@ -75,6 +75,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [Plain views, functions and owners](plain-views-and-owners.md)
 - [The system catalogs are complete, and computed from one image](system-catalogs.md)
 - [Swaps for an identical view, without guessing](open-trades.md)
+- [A cascade drops names, and only rows are kept](kept-views.md)
 - [Export from what the binder found](export.md)
 
 ## Plans and operators

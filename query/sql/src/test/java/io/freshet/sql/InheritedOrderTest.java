@@ -145,7 +145,7 @@ class InheritedOrderTest {
         run("DROP MATERIALIZED VIEW w");
         store(query, "s.t");
 
-        run("ALTER TABLE s.t DROP d");
+        dropAsEarlier();
 
         assertThat(renewed().failure()).isNull();
     }
@@ -181,7 +181,7 @@ class InheritedOrderTest {
         run("DROP MATERIALIZED VIEW w");
         store(LEAD, "s.t");
 
-        run("ALTER TABLE s.t DROP d");
+        dropAsEarlier();
 
         assertThat(renewed().failure()).contains("column d of s.t has been dropped");
     }
@@ -268,6 +268,13 @@ class InheritedOrderTest {
         catalog = catalog.apply(new CatalogChange.SwitchViews(
                 ids.incrementAndGet(),
                 catalog.replacements().drafts().stream().collect(Collectors.toMap(ViewDef::id, _ -> Frontier.EMPTY))));
+    }
+
+    /** Releases up to 0.4.1 let a column go that a view's text named. */
+    private void dropAsEarlier() {
+        TableDef table = catalog.table("s", "t").orElseThrow();
+        catalog = catalog.apply(
+                new CatalogChange.AlterTable(table.withoutColumn(ColumnDef.indexOf(table.columns(), "d"))));
     }
 
     private void run(String sql) {

@@ -9,6 +9,7 @@ import io.freshet.core.Moment;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.CatalogEntry;
 import io.freshet.plan.Plan;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.bind.OutdatedViews;
@@ -124,7 +125,7 @@ class RenewalTest {
         catalog = catalog.apply(bind(catalog, "CREATE TABLE s.u (id int PRIMARY KEY, gone int NOT NULL)"));
         String query = "SELECT id FROM s.u WHERE gone IS NOT NULL";
         ViewDef old = store(query, query);
-        catalog = catalog.apply(bind(catalog, "ALTER TABLE s.u DROP COLUMN gone"));
+        dropAsEarlier("ALTER TABLE s.u DROP COLUMN gone");
 
         assertThat(renew(old).orElseThrow().view().plan())
                 .isEqualTo(view("SELECT id FROM s.u").plan());
@@ -166,7 +167,7 @@ class RenewalTest {
         catalog = catalog.apply(bind(catalog, "CREATE TABLE s.old (id int PRIMARY KEY, x int)"));
         ViewDef old = store(query, query);
         for (String drop : List.of("ALTER TABLE s.old DROP x", "DROP TABLE s.old")) {
-            catalog = catalog.apply(bind(catalog, drop));
+            dropAsEarlier(drop);
 
             assertThat(renew(old).orElseThrow().view().plan()).isEqualTo(old.plan());
         }
@@ -203,7 +204,7 @@ class RenewalTest {
         catalog = catalog.apply(bind(catalog, "CREATE TABLE s.old (id int PRIMARY KEY, x int)"));
         Plan meant = view(query.formatted("ORDER BY id DESC")).plan();
         ViewDef old = store(query.formatted("ORDER BY id DESC"), query.formatted(""));
-        catalog = catalog.apply(bind(catalog, "DROP TABLE s.old"));
+        dropAsEarlier("DROP TABLE s.old");
 
         assertThat(renew(old).orElseThrow().view().plan()).isEqualTo(meant).isNotEqualTo(old.plan());
     }
@@ -225,7 +226,7 @@ class RenewalTest {
         catalog = catalog.apply(bind(catalog, "CREATE TABLE s.old (id int PRIMARY KEY, x int)"));
         ViewDef old = store(query, query);
         for (String drop : List.of("ALTER TABLE s.old DROP x", "DROP TABLE s.old")) {
-            catalog = catalog.apply(bind(catalog, drop));
+            dropAsEarlier(drop);
 
             assertThat(renew(old).orElseThrow().view().plan()).isEqualTo(old.plan());
         }
@@ -376,6 +377,14 @@ class RenewalTest {
     private Optional<CatalogChange.Replanned> renew(ViewDef view) {
         return Replanner.renew(catalog, List.of(view), _ -> {}, ids::incrementAndGet).stream()
                 .findFirst();
+    }
+
+    /** Releases up to 0.4.1 kept only what plans need from being dropped. */
+    private void dropAsEarlier(String drop) {
+        List<CatalogEntry> withoutViews = catalog.entries().stream()
+                .filter(entry -> !(entry instanceof CatalogEntry.View))
+                .toList();
+        catalog = catalog.apply(bind(Catalog.of(new Catalog.Snapshot(0, withoutViews)), drop));
     }
 
     private ViewDef view(String query) {

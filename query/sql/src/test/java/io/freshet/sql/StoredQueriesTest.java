@@ -16,6 +16,7 @@ import io.freshet.plan.ViewDef;
 import io.freshet.plan.access.Privilege;
 import io.freshet.sql.ast.Command;
 import io.freshet.sql.ast.Parsed;
+import io.freshet.sql.bind.Replanner;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.SystemObjects;
@@ -34,6 +35,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Views and functions that use each other: their export, and their limits. */
 class StoredQueriesTest {
+    private static final String TWO_TABLES =
+            "CREATE TABLE s.t (id int PRIMARY KEY, c int); CREATE TABLE s.u (id int PRIMARY KEY, c int);";
+
     private final AtomicLong ids = new AtomicLong(100);
 
     @Test
@@ -212,6 +216,52 @@ class StoredQueriesTest {
                 .hasSize(1);
         assertThatThrownBy(() -> run("CREATE FUNCTION f(text) RETURNS text RETURN upper($1)" + view))
                 .hasMessageContaining("collation of its own");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "MATERIALIZED VIEW v AS SELECT id FROM s.t WHERE NULL = (SELECT max(c) FROM s.u)",
+                "MATERIALIZED VIEW v AS SELECT id FROM (SELECT * FROM s.u) unused",
+                "MATERIALIZED VIEW v AS WITH unused AS (SELECT x.b FROM s.u x (a, b)) TABLE s.t",
+                "MATERIALIZED VIEW v AS SELECT id FROM s.t WHERE true OR EXISTS (SELECT FROM s.u JOIN s.t USING (c))",
+                "VIEW v AS SELECT id FROM s.t WHERE EXISTS (SELECT to_json(ROW(u.*)) FROM s.u)",
+                "FUNCTION v() RETURNS int RETURN (SELECT id FROM (SELECT id, c FROM s.u) unused)"
+            })
+    void whatATextNamesIsDroppedOnlyWithIt(String definition) {
+        Catalog made = run(TWO_TABLES + "CREATE " + definition);
+
+        for (String drop : List.of("ALTER TABLE s.u DROP c", "DROP TABLE s.u")) {
+            assertThatThrownBy(() -> run(made, drop))
+                    .isInstanceOfSatisfying(
+                            SqlException.class,
+                            e -> assertThat(e.state()).isEqualTo(SqlState.DEPENDENT_OBJECTS_STILL_EXIST));
+            assertThat(run(made, drop + " CASCADE").objectsIn("public")).isEmpty();
+        }
+        assertThat(run(made, "ALTER TABLE s.u ADD later int; ALTER TABLE s.u DROP later CASCADE")
+                        .objectsIn("public"))
+                .hasSize(1);
+    }
+
+    @Test
+    void aBodyThatIsAStringHoldsOnlyTheColumnsThatItNeeds() {
+        Catalog made = run(TWO_TABLES + """
+                CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT id FROM (SELECT * FROM s.u) unused';
+                CREATE MATERIALIZED VIEW v AS SELECT f(), count(*) FROM s.u JOIN s.t ON t.c = u.id""");
+
+        assertThat(run(made, "ALTER TABLE s.u DROP c").objectsIn("public")).hasSize(2);
+    }
+
+    @Test
+    void aViewFailsIfANewColumnGivesItsFunctionAMeaningThatIsRefused() {
+        Catalog altered = run(TWO_TABLES + """
+                CREATE FUNCTION cut(share float8) RETURNS float8 LANGUAGE sql STABLE
+                    AS 'SELECT max((SELECT percentile_cont(share) WITHIN GROUP (ORDER BY u.id) FROM s.u)) FROM s.t';
+                CREATE MATERIALIZED VIEW v AS SELECT cut(0); ALTER TABLE s.t ADD share float8""");
+
+        assertThat(Replanner.renew(altered, List.copyOf(altered.views()), _ -> {}, ids::incrementAndGet))
+                .singleElement()
+                .satisfies(renewed -> assertThat(renewed.view().failure()).contains("its inputs have gained"));
     }
 
     private Catalog run(String script) {

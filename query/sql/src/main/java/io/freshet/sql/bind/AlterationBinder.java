@@ -15,6 +15,7 @@ import io.freshet.sql.ast.Statement;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.syntax.Parser;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -27,6 +28,9 @@ final class AlterationBinder {
     private final DefinitionBinder definitions;
     private final Cascade cascade;
     private final List<String> notices;
+
+    /** They come after the catalog's own, which can tell a view that is just being replaced. */
+    private final List<SqlException> refusals = new ArrayList<>();
 
     AlterationBinder(Context context) {
         this.context = context;
@@ -63,10 +67,14 @@ final class AlterationBinder {
                     : table;
         }
         List<CatalogChange> changes = cascade.changes();
-        return definitions.define(
+        Bound bound = definitions.define(
                 TAG,
                 table.equals(before) ? changes : Lists.concat(changes, List.of(new CatalogChange.AlterTable(table))),
                 notices);
+        if (!refusals.isEmpty()) {
+            throw refusals.getFirst();
+        }
+        return bound;
     }
 
     private TableDef add(TableDef table, Statement.AddColumn add) {
@@ -122,7 +130,10 @@ final class AlterationBinder {
         if (table.primaryKey().contains(place)) {
             throw SqlException.unsupported("dropping a column of the primary key");
         }
+        Mentions mentions = new Mentions(context);
+        List<Long> naming = mentions.of(table, drop.name());
         if (drop.cascade()) {
+            naming.forEach(cascade::reach);
             Set<Long> readers = context.catalog().readersOf(table, place).stream()
                     .map(ViewDef::id)
                     .collect(Collectors.toSet());
@@ -131,6 +142,12 @@ final class AlterationBinder {
                     input -> input.relation() == table.id()
                             && input.columns().stream().anyMatch(column -> column.needed() && column.id() == place));
             cascade.reachDependents();
+        } else {
+            naming.stream()
+                    .filter(id -> !cascade.drops(id))
+                    .findFirst()
+                    .ifPresent(id -> refusals.add(
+                            mentions.dependedOn("column " + drop.name() + " of table " + table.qualifiedName(), id)));
         }
         return table.withoutColumn(place);
     }

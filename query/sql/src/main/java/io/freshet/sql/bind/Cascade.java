@@ -83,6 +83,7 @@ final class Cascade {
 
     /** Drops all that depends on what has been dropped so far. */
     void reachDependents() {
+        Mentions mentions = new Mentions(context);
         for (int known = -1; known < ids.size(); ) {
             known = ids.size();
             for (long heir : new Trades(catalog).heirsOf(ids)) {
@@ -93,7 +94,8 @@ final class Cascade {
             inputs.addAll(heirs);
             reach(
                     view -> view.plan().readsAny(inputs)
-                            || view.words().inlined().anyMatch(inputs::contains),
+                            || view.words().inlined().anyMatch(inputs::contains)
+                            || mentions.relationsIn(view).anyMatch(inputs::contains),
                     input -> inputs.contains(input.relation()));
             catalog.inlined().forEach(each -> {
                 if (each.query().wording().held().anyMatch(inputs::contains)) {
@@ -108,8 +110,8 @@ final class Cascade {
         }
     }
 
-    boolean drops(CatalogObject object) {
-        return dropped.contains(object);
+    boolean drops(long object) {
+        return ids.contains(object);
     }
 
     List<CatalogChange> changes() {

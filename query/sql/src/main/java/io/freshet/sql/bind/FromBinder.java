@@ -169,6 +169,7 @@ final class FromBinder {
             }
             Expr leftValue = usingColumn(left, name, "left");
             Expr rightValue = usingColumn(right, name, "right");
+            List.of(leftValue, rightValue).forEach(context.transcript::joinedOn);
             fields.add(new Field(name, merge(keeps, leftValue, rightValue)));
             conditions.add(context.resolver.operator("=", leftValue, rightValue));
         }

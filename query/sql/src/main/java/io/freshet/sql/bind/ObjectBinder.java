@@ -91,8 +91,12 @@ final class ObjectBinder {
         if (drop.cascade()) {
             cascade.reachDependents();
         }
-        return definitions.define(
+        Bound bound = definitions.define(
                 "DROP " + drop.targets().getFirst().kind().keywords(), cascade.changes(), cascade.notices);
+        if (!drop.cascade() && !(bound instanceof Bound.Define define && define.isPreliminary())) {
+            new Mentions(context).requireNoneOf(cascade);
+        }
+        return bound;
     }
 
     /** A sink can be dropped again for as long as a commit of it may be on its way. */

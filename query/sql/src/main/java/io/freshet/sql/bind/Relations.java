@@ -163,6 +163,7 @@ final class Relations {
                 table.visiblePlaces(),
                 place -> new Field(
                         table.columns().get(place).name(), rel.columns().get(place)));
+        context.transcript.table(table, fields);
         List<List<Expr>> keys =
                 alone ? Lists.map(table.groupingKeys(), key -> Lists.map(key, rel.columns()::get)) : List.of();
         return new Input(rel, Namespace.of(new Namespace.Range(table.source(), table.name(), fields, keys)));

@@ -10,6 +10,7 @@ import io.freshet.plan.InlinedQuery;
 import io.freshet.plan.Plan;
 import io.freshet.plan.Reference;
 import io.freshet.plan.SortKey;
+import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.Wording;
 import io.freshet.sql.ast.Query;
@@ -110,6 +111,22 @@ public final class StoredQuery {
                     SqlState.FEATURE_NOT_SUPPORTED, "no text was found that still means what its query does");
         }
         return restated.text;
+    }
+
+    /** Whether the text itself names a table's column, be it by a star. */
+    boolean names(TableDef table, String column) {
+        try {
+            return bind(
+                    environment,
+                    references,
+                    context -> asStored(context, _ -> {
+                        NamedColumn named = new NamedColumn(context, table, column);
+                        var _ = meaningOf(Parser.parseStored(sql).query(), context);
+                        return named.isFound();
+                    }));
+        } catch (SqlException _) {
+            return false;
+        }
     }
 
     /** What a function reads today, which for a quoted body may be more than when it was made. */

@@ -3,6 +3,7 @@ package io.freshet.sql.bind;
 import io.freshet.expr.Expr;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.InlinedDef;
+import io.freshet.plan.TableDef;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.From;
 import io.freshet.sql.ast.Name;
@@ -16,6 +17,12 @@ interface Transcript {
 
     /** An item of FROM, with its names as they are under its alias. */
     default void item(From item, Namespace names) {}
+
+    /** The columns that a table is about to offer, under their present names. */
+    default void table(TableDef table, List<Field> fields) {}
+
+    /** One that {@code USING} or {@code NATURAL} compares. */
+    default void joinedOn(Expr column) {}
 
     default void column(Expression.ColumnName column, Scope scope, Expr value) {}
 

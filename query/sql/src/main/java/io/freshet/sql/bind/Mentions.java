@@ -1,0 +1,75 @@
+package io.freshet.sql.bind;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogObject;
+import io.freshet.plan.InlinedDef;
+import io.freshet.plan.Reference;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.ViewDef;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Finds the stored queries whose texts name something. The catalog guards only what their plans need, but a text that names what is gone
+ * may come to mean something else, and can't be stated again. So these depend on it too, as they do in PostgreSQL.
+ */
+final class Mentions {
+    private final Context context;
+    private final Catalog catalog;
+
+    Mentions(Context context) {
+        this.context = context;
+        this.catalog = context.catalog();
+    }
+
+    /** The tables and materialized views that a view's text names, even where its plan doesn't scan them. */
+    Stream<Long> relationsIn(ViewDef view) {
+        List<Reference> known = view.meanings();
+        return view.failure() != null
+                ? Stream.empty()
+                : Stream.concat(
+                        known.stream().map(Reference::relation),
+                        view.words().mentions().stream()
+                                .filter(mention -> mention.use().isOfRelation()
+                                        && mention.inlined() == null
+                                        && known.stream().noneMatch(input -> input.isCalled(mention.meant())))
+                                .flatMap(mention -> catalog.relationNamed(mention.meant()).stream()));
+    }
+
+    /** The views and functions that name a column. A body that is a string holds on to nothing, as in PostgreSQL. */
+    List<Long> of(TableDef table, String column) {
+        long relation = catalog.relationOf(table);
+        return Stream.concat(
+                        catalog.views().stream()
+                                .filter(view -> relationsIn(view).anyMatch(id -> id == relation)
+                                        && new StoredQuery(view, catalog).names(table, column))
+                                .map(ViewDef::relation),
+                        catalog.inlined().stream()
+                                .filter(each -> !(each instanceof InlinedDef.Function function && function.quoted())
+                                        && each.query().inputs().anyMatch(id -> id == relation)
+                                        && new StoredQuery(each, catalog, context.environment.system())
+                                                .names(table, column))
+                                .map(InlinedDef::id))
+                .toList();
+    }
+
+    /** Fails with 2BP01 if a view that stays names a relation that is dropped. */
+    void requireNoneOf(Cascade cascade) {
+        for (ViewDef view : catalog.views()) {
+            Optional<Long> input = relationsIn(view).filter(cascade::drops).findFirst();
+            if (input.isPresent() && !cascade.drops(view.relation())) {
+                throw dependedOn(catalog.object(input.get()).orElseThrow().toString(), view.relation());
+            }
+        }
+    }
+
+    SqlException dependedOn(String what, long dependent) {
+        CatalogObject object = catalog.object(dependent).orElseThrow();
+        return new SqlException(
+                SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                "cannot drop " + what + " because " + object + " depends on it");
+    }
+}
