@@ -48,6 +48,9 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [The speed of a first copy](first-copy.md)
 - [The speed of PostgreSQL sources](postgres-speed.md)
 - [Sinks keep their state in their targets](sinks.md)
+- [Following the server that a name means now](postgres-names.md)
+- [A machine that is restored with its memory](postgres-restored-memory.md)
+- [A stopped Freshet must not fill a server's disk](postgres-slot-limit.md)
 - [What a follower of PostgreSQL can't know](postgres-unfixable.md)
 - [A sink goes by what its target holds now](sink-surveys.md)
 - [A table's sink keeps the keys that it wrote](sink-written-keys.md)

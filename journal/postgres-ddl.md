@@ -94,7 +94,7 @@ the slot until then: confirming would have destroyed the evidence.
 With no slot nothing can be decoded, and at first a new snapshot was taken on trust. But a copy that is older than the source has no slot, so that is the likeliest restore of all.
 Stopping at every lost slot would be safe, and would wake an operator for each standby that is rebuilt. `pg_xact_status` says nothing, as ids are reused, and commit timestamps are off by default. Two things do
 prove it: that the server has not been restarted since it was seen with our history, and the commit's own record, which the role may read by physical replication. The start time is only compared for
-equality, so no clock has to be right. A machine that is restored with its memory would pass the first.
+equality, so no clock has to be right. A machine that is restored with its memory would pass the first, [which was mended later](postgres-restored-memory.md).
 
 ## Duplicates
 

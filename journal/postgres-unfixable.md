@@ -21,30 +21,6 @@ Both runs were made on PostgreSQL 18, with a standby that stopped in place of th
 
 With a synchronous standby that is promoted, the old primary acknowledges nothing more. Its views are then right, but stale.
 
-## A machine that is restored with its memory
-
-A server that has never restarted is taken to have its history. One that is put back from a snapshot of its memory has the same start time. Freshet looks at its log files first, and stops if they lack the last commit or end before it. So this passes only if the slot is gone, the log has passed the old end, and that part of it has been recycled, all before Freshet connects again. `wrong/machine-restored-with-its-memory-passes-unnoticed` shows it, with a faked clock for the start time.
-
-That is just how a server looks whose slot was invalidated by `max_slot_wal_keep_size`, which is promised to cost only a snapshot.
-
-**Tried in code:** stop whenever there is no other proof, by taking `vouchesFor` out of `Continuity.proves`. In one run each:
-
-| Case, with the log recycled while Freshet could not log in | The source |
-| --- | --- |
-| The script's restore | stopped, as it should |
-| No restore, and the slot dropped | stopped, where a new snapshot is promised |
-| No restore, and the slot invalidated | went on. By reading it too stops if the slot lacks the last commit, which is confirmed up to 250 ms late. |
-
-A quiet source's last commit is nearly always recycled, so there any dropped slot would need an operator. And without the stop no row is wrong: the views equal the server's tables. So that was undone.
-
-| Tried on paper | Why not |
-| --- | --- |
-| `pg_xact_status` of the last commit | A server that is taken back gives that id to another transaction. |
-| `pg_xact_commit_timestamp` | It is off by default, and needs a restart. |
-| A row or a sequence of Freshet's own that rises | Freshet may write to no table, and may have only a standby. |
-| Counters such as `pg_stat_database.xact_commit` | They have passed their old values too by then. |
-| Commit and roll back a random pattern of savepoints now and then, and look for it with `pg_xact_status` | Every primary would get these writes for ever, and a restore to after the last pattern would still pass. |
-
 ## A partition with its own identity, published through its root
 
 If a table has no key, not even [one that its partitions keep](bugs/new-partition-with-an-identity-index-fails-the-views.md), and `publish_via_partition_root` is on, a change names the root. A partition whose identity is an index sends only those columns of the old row, and the row is stored under a digest of all its columns. The stream says which partition it was only with that one's first change. To follow it, the copy would need a second key for some of its rows, and two partitions' keys need not differ. That was not built. The table's views fail with `55000`, and the message says to set `REPLICA IDENTITY FULL`.

@@ -12,4 +12,6 @@
 
 **Cost.** That copy.
 
-**Left.** It goes by the columns' names, so it misses a migration that also renames the key.
+**Later.** It went by the columns' names, so it missed a migration that also renamed the key (`wrong/partitions-passing-identity-mixes-up-rows-if-the-key-is-renamed-too`). The stream has no column numbers, and a partition's
+columns may be in another order than its root's. But the root is described just before, under the same names, and its columns are known by their places. So the key is now translated through that message, and a root that can't be matched has the table copied.
+The test is `aPartitionsPassingIdentityIsNoticedUnderTheKeysName`.

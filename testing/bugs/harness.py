@@ -214,6 +214,7 @@ class Postgres:
         settings = [
             "listen_addresses=127.0.0.1",
             "wal_level=logical",
+            "max_slot_wal_keep_size=1TB",
             "hot_standby_feedback=on",
             "max_replication_slots=40",
             "max_wal_senders=60",

@@ -3,7 +3,7 @@
 Promise: P68: if a restore erases commits that were taken, the source stops until RESYNC.
 Steps: copy a server's files, follow it, and commit a row. Put the files back, and start it with the same start time, as its memory would have.
 Let its log pass the old end and be recycled before Freshet may connect. Expected: the source stops. Got: the view loses the row in silence.
-Cause: it looks just like a server that has only lost its slot. See journal/postgres-unfixable.md. BUG_CONTROL=1 starts it a second later.
+Cause: it looks just like a server that has only lost its slot. See journal/postgres-restored-memory.md. BUG_CONTROL=1 starts it a second later.
 
 It needs libfaketime (Debian's package of that name), or its path in FAKETIME_LIBRARY.
 """
@@ -25,7 +25,7 @@ program.chmod(0o755)
 
 def start_at(second):
     clock.write_text(f"2026-01-01 00:00:0{second}")
-    options = f"-p {pg.port} -k {pg.dir.parent} -c wal_level=logical -c fsync=off"
+    options = f"-p {pg.port} -k {pg.dir.parent} -c wal_level=logical -c max_slot_wal_keep_size=1TB -c fsync=off"
     pg.tool("pg_ctl", "-D", pg.dir, "-l", f"{pg.dir}.log", "-p", program, "-o", options, "-W", "start")
     ready = [f"{os.environ['FRESHET_PG_BIN']}/pg_isready", "-qh", "127.0.0.1", "-p", str(pg.port)]
     assert until(lambda: subprocess.run(ready).returncode == 0, 60), "the server did not start"

@@ -44,6 +44,7 @@ public final class PostgresServer implements AutoCloseable {
             "fsync = off",
             "full_page_writes = off",
             "jit = off",
+            "max_slot_wal_keep_size = 1TB",
             "log_min_messages = fatal");
 
     private final Path folder;

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 
 /**
  * A loopback port that leads to another, over a network that can be slow or cut. A cut is silence, not a close: bytes
@@ -17,9 +18,9 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class Relay implements AutoCloseable {
     private final ServerSocket listener;
-    private final int target;
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
     private final AtomicInteger connections = new AtomicInteger();
+    private volatile IntSupplier target;
     private volatile Duration delay = Duration.ZERO;
     private volatile CountDownLatch healed = new CountDownLatch(0);
 
@@ -28,7 +29,7 @@ public final class Relay implements AutoCloseable {
     }
 
     public Relay(int target) {
-        this.target = target;
+        this.target = () -> target;
         try {
             this.listener = new ServerSocket(0, 64, InetAddress.getLoopbackAddress());
         } catch (IOException e) {
@@ -57,6 +58,11 @@ public final class Relay implements AutoCloseable {
         delay = oneWay;
     }
 
+    /** Has each new connection lead to the port that this gives, as a balancer does. Those that are open stay. */
+    public void leadTo(IntSupplier ports) {
+        target = ports;
+    }
+
     public void cut() {
         healed = healed.getCount() > 0 ? healed : new CountDownLatch(1);
     }
@@ -82,7 +88,7 @@ public final class Relay implements AutoCloseable {
         try (client) {
             sockets.add(client);
             healed.await();
-            try (Socket server = new Socket(InetAddress.getLoopbackAddress(), target)) {
+            try (Socket server = new Socket(InetAddress.getLoopbackAddress(), target.getAsInt())) {
                 start(() -> pass(server, client));
                 pass(client, server);
             }

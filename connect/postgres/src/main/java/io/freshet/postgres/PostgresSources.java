@@ -45,17 +45,18 @@ public final class PostgresSources implements SourceAdmin {
     }
 
     @Override
-    public Outcome create(long id, String name, String primary, List<String> standbys, String publication) {
+    public Outcome create(long id, String name, Listing listing, String publication) {
         if (config.names(Role.CAPTURE).isEmpty()) {
             throw new SqlException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "a PostgreSQL source needs three nodes with the role \"capture\", and this cluster has none");
         }
-        PostgresSourceDef asked = new PostgresSourceDef(id, name, servers(primary, standbys), publication, 0, 0);
+        PostgresSourceDef asked = new PostgresSourceDef(id, name, servers(listing), publication, 0, 0);
         try (Sessions sessions = new Sessions(config)) {
-            Prerequisites.Passed passed = Prerequisites.check(sessions, asked, true);
-            PostgresSourceDef source =
-                    new PostgresSourceDef(id, name, asked.servers(), publication, passed.position(), 0);
+            Prerequisites.Passed passed = Prerequisites.check(sessions, asked, true, _ -> listing.unlimitedSlots());
+            PostgresSourceDef source = new PostgresSourceDef(
+                            id, name, asked.servers(), publication, passed.position(), 0)
+                    .withSlotsLimited(passed.slotsLimited());
             List<CatalogChange> changes = new ArrayList<>(List.of(new CatalogChange.CreateSource(source)));
             List<String> notices = new ArrayList<>(passed.notices());
             for (Followed each : Schema.first(source, passed.publication().layout())) {
@@ -70,20 +71,25 @@ public final class PostgresSources implements SourceAdmin {
     }
 
     @Override
-    public Move move(PostgresSourceDef source, String primary, List<String> standbys) {
-        PostgresSourceDef moved = source.on(servers(primary, standbys));
+    public Move move(PostgresSourceDef source, Listing listing) {
+        PostgresSourceDef moved = source.on(servers(listing));
         try (Sessions sessions = new Sessions(config)) {
-            Prerequisites.Passed passed = Prerequisites.check(sessions, moved, false);
+            Prerequisites.Passed passed = Prerequisites.check(
+                    sessions,
+                    moved,
+                    false,
+                    server -> listing.unlimitedSlots() || addressesOf(source).contains(server.toString()));
             return new Move(
-                    new Outcome(List.of(new CatalogChange.AlterSource(moved)), passed.notices()),
+                    new Outcome(
+                            List.of(new CatalogChange.AlterSource(moved.withSlotsLimited(passed.slotsLimited()))),
+                            passed.notices()),
                     after -> leave(source, after, passed.runs()));
         }
     }
 
     /** @param checked when each of the new servers had been started, as it was checked */
     List<String> leave(PostgresSourceDef before, PostgresSourceDef after, List<Long> checked) {
-        List<String> kept =
-                after.servers().stream().map(PostgresSourceDef.Server::toString).toList();
+        List<String> kept = addressesOf(after);
         List<PostgresSourceDef.Server> gone = new ArrayList<>(before.servers());
         gone.removeIf(server -> kept.contains(server.toString()));
         // A server may have stayed under another address, which need not answer now, and may have been started again.
@@ -175,6 +181,10 @@ public final class PostgresSources implements SourceAdmin {
         return Optional.empty();
     }
 
+    private static List<String> addressesOf(PostgresSourceDef source) {
+        return source.servers().stream().map(PostgresSourceDef.Server::toString).toList();
+    }
+
     private static boolean isPrimary(Session session) throws SQLException {
         return session.one("SELECT NOT pg_is_in_recovery()", row -> row.getBoolean(1));
     }
@@ -191,7 +201,7 @@ public final class PostgresSources implements SourceAdmin {
     /** When the server was started, if it answers. */
     private Optional<Long> runOf(PostgresSourceDef.Server server) {
         try (Sessions sessions = new Sessions(config)) {
-            return Optional.of(sessions.open(server, REMOVAL_TIMEOUT).startedAt());
+            return Optional.of(sessions.runAt(server, REMOVAL_TIMEOUT));
         } catch (SQLException e) {
             return Optional.empty();
         }
@@ -213,9 +223,10 @@ public final class PostgresSources implements SourceAdmin {
                 "no server of source \"" + source.name() + "\" answers as a primary" + String.join("", silences));
     }
 
-    private List<PostgresSourceDef.Server> servers(String primary, List<String> standbys) {
-        List<PostgresSourceDef.Server> servers = new ArrayList<>(List.of(Urls.parse("primary", primary, config)));
-        standbys.forEach(url -> servers.add(Urls.parse("standby", url, config)));
+    private List<PostgresSourceDef.Server> servers(Listing listing) {
+        List<PostgresSourceDef.Server> servers =
+                new ArrayList<>(List.of(Urls.parse("primary", listing.primary(), config)));
+        listing.standbys().forEach(url -> servers.add(Urls.parse("standby", url, config)));
         if (servers.stream().map(PostgresSourceDef.Server::toString).distinct().count() < servers.size()) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER_VALUE,

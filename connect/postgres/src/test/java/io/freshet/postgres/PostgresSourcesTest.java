@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.connect.api.SourceAdmin;
+import io.freshet.plan.CatalogChange;
 import io.freshet.plan.PostgresSourceDef;
 import io.freshet.postgres.server.LeaderMark;
 import io.freshet.postgres.server.Session;
@@ -16,6 +17,7 @@ import io.freshet.servers.Relay;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class PostgresSourcesTest {
@@ -53,13 +55,56 @@ class PostgresSourcesTest {
             SourceAdmin.Move move;
             try (Relay relay = new Relay(postgres.port())) {
                 relayed = url.replace(":" + postgres.port() + "/", ":" + relay.port() + "/");
-                move = new PostgresSources(config).move(source, relayed, List.of());
+                move = new PostgresSources(config).move(source, new SourceAdmin.Listing(relayed, List.of(), false));
             }
 
             assertThat(move.leave().apply(source.on(List.of(Urls.parse("primary", relayed, config)))))
                     .isEmpty();
 
             assertThat(slot.state(session)).isPresent();
+        }
+    }
+
+    @Test
+    void aServerWhoseSlotsHaveNoLimitIsRefusedUnlessItIsAcceptedOrListedAlready() {
+        try (PostgresServer postgres = PostgresServer.start("wal_level = logical", "max_slot_wal_keep_size = -1");
+                Relay relay = new Relay(postgres.port())) {
+            postgres.execute("postgres", "CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION p FOR ALL TABLES");
+            String url = postgres.url("postgres");
+            String other = url.replace(":" + postgres.port() + "/", ":" + relay.port() + "/");
+            PostgresSourceDef stored =
+                    new PostgresSourceDef(80, "s", List.of(Urls.parse("primary", url, config)), "p", 0, 0);
+            PostgresSources sources = new PostgresSources(config);
+
+            assertThatThrownBy(() -> sources.move(stored, new SourceAdmin.Listing(other, List.of(), false)))
+                    .hasMessageContaining("ALTER SYSTEM SET max_slot_wal_keep_size")
+                    .hasMessageContaining("unlimited_slots 'accept'");
+            assertThat(slotsLimited(sources.move(stored, new SourceAdmin.Listing(other, List.of(), true))))
+                    .isNull();
+            assertThat(slotsLimited(sources.move(stored, new SourceAdmin.Listing(url, List.of(), false))))
+                    .isNull();
+
+            postgres.set("max_slot_wal_keep_size", "10GB");
+            postgres.await("current_setting('max_slot_wal_keep_size') = '10GB'");
+            assertThat(slotsLimited(sources.move(stored, new SourceAdmin.Listing(other, List.of(), false))))
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void pinnedSessionsAreNeverWithAnotherServer() throws SQLException {
+        try (PostgresServer first = PostgresServer.start();
+                PostgresServer second = first.startStandby("second");
+                Relay relay = new Relay(first.port());
+                Sessions sessions = new Sessions(config)) {
+            String url = first.url("postgres").replace(":" + first.port() + "/", ":" + relay.port() + "/");
+            PostgresSourceDef.Server server = Urls.parse("standby", url, config);
+            sessions.pin(server, sessions.runAt(server, Duration.ZERO));
+            sessions.open(server, Duration.ZERO);
+
+            relay.leadTo(second::port);
+
+            assertThatThrownBy(() -> sessions.open(server, Duration.ZERO)).isInstanceOf(Sessions.Moved.class);
         }
     }
 
@@ -81,5 +126,11 @@ class PostgresSourcesTest {
 
             assertThat(slot.state(session)).isPresent();
         }
+    }
+
+    private static @Nullable Boolean slotsLimited(SourceAdmin.Move move) {
+        return ((CatalogChange.AlterSource) move.outcome().changes().getFirst())
+                .source()
+                .slotsLimited();
     }
 }

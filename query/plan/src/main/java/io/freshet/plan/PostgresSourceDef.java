@@ -1,6 +1,8 @@
 package io.freshet.plan;
 
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
+import io.freshet.core.codec.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param describedAt how far the primary had come when its tables were first put in the catalog
  * @param resyncs how often an operator has asked for a new snapshot
  * @param held true while a restore is still defining its views, which a snapshot of altered tables would outdate; else null
+ * @param slotsLimited true if every server limited the log that a slot keeps when they were last listed; else null
  */
 public record PostgresSourceDef(
         long id,
@@ -22,7 +25,8 @@ public record PostgresSourceDef(
         String publication,
         long describedAt,
         long resyncs,
-        @Nullable Boolean held) {
+        @Nullable Boolean held,
+        @Since(7) @Nullable Boolean slotsLimited) {
     private static final Set<String> RESERVED = Set.of(
             Frontier.TIME, "public", "freshet", "information_schema", "controller", "capture", "worker", "gateway");
 
@@ -51,20 +55,25 @@ public record PostgresSourceDef(
 
     public PostgresSourceDef(
             long id, String name, List<Server> servers, String publication, long describedAt, long resyncs) {
-        this(id, name, servers, publication, describedAt, resyncs, null);
+        this(id, name, servers, publication, describedAt, resyncs, null, null);
     }
 
     /** This source, which the capture nodes leave alone until it is altered. */
     public PostgresSourceDef onHold() {
-        return new PostgresSourceDef(id, name, servers, publication, describedAt, resyncs, true);
+        return new PostgresSourceDef(id, name, servers, publication, describedAt, resyncs, true, slotsLimited);
     }
 
     public PostgresSourceDef resynced() {
-        return new PostgresSourceDef(id, name, servers, publication, 0, resyncs + 1);
+        return new PostgresSourceDef(id, name, servers, publication, 0, resyncs + 1, null, slotsLimited);
     }
 
     public PostgresSourceDef on(List<Server> others) {
-        return new PostgresSourceDef(id, name, others, publication, describedAt, resyncs);
+        return new PostgresSourceDef(id, name, others, publication, describedAt, resyncs, null, slotsLimited);
+    }
+
+    public PostgresSourceDef withSlotsLimited(boolean limited) {
+        Boolean recorded = limited && ClusterVersion.spoken() >= 7 ? Boolean.TRUE : null;
+        return new PostgresSourceDef(id, name, servers, publication, describedAt, resyncs, held, recorded);
     }
 
     /** Why no source, built-in or not, may have this name; or null if one may. */

@@ -185,7 +185,7 @@ class StoredQueriesTest {
 
         assertThat(Export.of(catalog, SystemObjects.NONE).whole())
                 .contains(
-                        "CREATE SOURCE shop FROM POSTGRES (primary 'postgres://me@db:5432/my%20shop?sslmode=require', publication 'p');");
+                        "CREATE SOURCE shop FROM POSTGRES (primary 'postgres://me@db:5432/my%20shop?sslmode=require', publication 'p', unlimited_slots 'accept');");
     }
 
     @ParameterizedTest

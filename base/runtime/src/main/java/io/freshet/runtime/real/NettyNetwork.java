@@ -45,6 +45,7 @@ final class NettyNetwork implements Network {
         Bootstrap bootstrap = new Bootstrap()
                 .group(env.eventLoop())
                 .channel(Sockets.clientChannel())
+                .resolver(OffLoopResolver.GROUP)
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel opened) {

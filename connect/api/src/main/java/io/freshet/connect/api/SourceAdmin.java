@@ -16,11 +16,18 @@ public interface SourceAdmin {
     /** Given the source as it has become, {@code leave} cleans up the servers that it has left, and says what could not be. */
     record Move(Outcome outcome, Function<PostgresSourceDef, List<String>> leave) {}
 
+    /**
+     * The URLs that a statement gives.
+     *
+     * @param unlimitedSlots whether it accepts a server whose disk the source could fill
+     */
+    record Listing(String primary, List<String> standbys, boolean unlimitedSlots) {}
+
     /** Checks the servers, and describes the publication's tables. It changes nothing on them. */
-    Outcome create(long id, String name, String primary, List<String> standbys, String publication);
+    Outcome create(long id, String name, Listing servers, String publication);
 
     /** Checks other servers for the source. */
-    Move move(PostgresSourceDef source, String primary, List<String> standbys);
+    Move move(PostgresSourceDef source, Listing servers);
 
     /** Takes away what a dropped source has left upstream, and says what could not be. */
     List<String> remove(PostgresSourceDef source);

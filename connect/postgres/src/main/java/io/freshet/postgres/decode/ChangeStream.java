@@ -54,7 +54,7 @@ public final class ChangeStream implements AutoCloseable {
      *
      * @param outbox restarted at the log's head
      * @param log gives where the committed log stands
-     * @param sessions for asking the same server about rows; the caller closes them
+     * @param sessions {@link Sessions#pin pinned} to the stream's server, for asking it about rows; the caller closes them
      * @param files makes one for what can't be decoded yet
      */
     public record Job(
@@ -68,7 +68,6 @@ public final class ChangeStream implements AutoCloseable {
 
     private final Session session;
     private final Job job;
-    private final long run;
     private final int sender;
     private final CopyDual copy;
     private final Outbox outbox;
@@ -88,7 +87,6 @@ public final class ChangeStream implements AutoCloseable {
         this.outbox = job.outbox();
         this.log = job.log();
         this.job = job;
-        this.run = session.startedAt();
         this.sender = session.one(SENDER_TIMEOUT + "; SELECT pg_backend_pid()", row -> row.getInt(1));
         boolean inParts = job.streaming().isPossible() && session.accepts(SavepointOutcomes.TRIAL + "; " + PART_SIZE);
         // The driver writes the command in UTF-8, so the server must convert one that is not all ASCII.
@@ -111,7 +109,7 @@ public final class ChangeStream implements AutoCloseable {
                 .start(() -> {
                     EnteringRows rows = new EnteringRows(job.sessions(), job.server(), () -> sendStatus(false));
                     SavepointOutcomes outcomes =
-                            new SavepointOutcomes(job.sessions(), job.server(), run, () -> sendStatus(false));
+                            new SavepointOutcomes(job.sessions(), job.server(), () -> sendStatus(false));
                     try (Spill parts = new Spill(job.files());
                             Stages stages = new Stages(job, rows, codePage, this::awaitRoom, () -> sendStatus(false))) {
                         read(stages.lookahead(), new Reassembly(parts, outcomes, stages));
@@ -206,8 +204,7 @@ public final class ChangeStream implements AutoCloseable {
     /** A server that takes no login can't be asked. One that is shutting down is waiting for this very stream. */
     private boolean mayHaveSender() throws SQLException {
         try (Session asking = job.sessions().open(job.server(), TIMEOUT)) {
-            String alive = "SELECT FROM pg_replication_slots WHERE active_pid = %d AND %s = %d"
-                    .formatted(sender, Session.STARTED_AT, run);
+            String alive = "SELECT FROM pg_replication_slots WHERE active_pid = " + sender;
             return !asking.all(alive, _ -> true).isEmpty();
         } catch (SQLException e) {
             if (Sessions.isCrowded(e) || job.sessions().isShuttingDown(job.server(), e)) {

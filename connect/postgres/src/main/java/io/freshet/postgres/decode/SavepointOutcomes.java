@@ -32,19 +32,13 @@ final class SavepointOutcomes implements Reassembly.Outcomes {
 
     private final Sessions sessions;
     private final PostgresSourceDef.Server server;
-    private final long run;
     private final EnteringRows.Pulse pulse;
     private @Nullable Session session;
 
-    /**
-     * The caller closes the sessions.
-     *
-     * @param run when the stream's server was started
-     */
-    SavepointOutcomes(Sessions sessions, PostgresSourceDef.Server server, long run, EnteringRows.Pulse pulse) {
+    /** The caller closes the sessions. */
+    SavepointOutcomes(Sessions sessions, PostgresSourceDef.Server server, EnteringRows.Pulse pulse) {
         this.sessions = sessions;
         this.server = server;
-        this.run = run;
         this.pulse = pulse;
     }
 
@@ -53,9 +47,6 @@ final class SavepointOutcomes implements Reassembly.Outcomes {
     public IntSet rolledBack(IntSet savepoints) throws SQLException, InterruptedException {
         if (session == null) {
             session = sessions.open(server, TIMEOUT);
-            if (session.startedAt() != run) {
-                throw new SQLException("its address has led to two servers");
-            }
         }
         String query = NOT_COMMITTED.formatted(
                 savepoints.intStream().mapToObj(Integer::toString).collect(Collectors.joining(",")));

@@ -117,10 +117,7 @@ final class Senders {
                 && !relation.identity().isEmpty()) {
             findings.doubt(table, "it had a key for a while");
         }
-        if (isLeaf
-                && !fields.containsKey(oid)
-                && relation.names().containsAll(table.keyOf(oid))
-                && !logsKey(table, relation.names(), relation)) {
+        if (isLeaf && !fields.containsKey(oid) && !logsKeyOfRoot(table, relation)) {
             findings.doubt(table, "a partition had another replica identity for a while");
         }
     }
@@ -192,6 +189,22 @@ final class Senders {
                         .mapToObj(names::get)
                         .toList()
                         .containsAll(table.keyOf(relation.oid()));
+    }
+
+    /**
+     * A partition's columns had the names that its root's had in the message before, and the root's are known by their places. Under a
+     * column list, the server may describe other columns of the partition than it sends.
+     */
+    private boolean logsKeyOfRoot(Followed table, Relation partition) {
+        Relation root = relations.get(table.published().oid());
+        List<String> now = root == null ? null : namesNow(root.names(), fields.getOrDefault(root.oid(), List.of()));
+        if (root == null || now == null || !now.containsAll(table.keyOf(partition.oid()))) {
+            return false;
+        }
+        return partition.identity().isEmpty()
+                || table.keyOf(partition.oid()).stream()
+                        .mapToInt(key -> partition.names().indexOf(root.names().get(now.indexOf(key))))
+                        .allMatch(place -> place < 0 || partition.identity().contains(place));
     }
 
     private Relation read(ByteBuffer message) {

@@ -76,7 +76,8 @@ final class BatchReader {
             Describer tables,
             Continuity continuity,
             ChangeStream stream,
-            ChunkReaders chunks) {
+            ChunkReaders chunks,
+            ServerChoice choice) {
         this.chunks = chunks;
         this.bench = bench;
         this.server = pending.server();
@@ -86,7 +87,7 @@ final class BatchReader {
         this.tables = tables;
         this.continuity = continuity;
         this.stream = stream;
-        this.choice = new ServerChoice(server);
+        this.choice = choice;
         this.handedOver = bench.log().head();
     }
 

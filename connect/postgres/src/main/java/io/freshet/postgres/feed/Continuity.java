@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -25,8 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Proves that servers still have the history that the log has taken, where no stream can: when the slot is gone, or a
- * server that is not decoded has restarted. A server can't be restored while it runs, so the log keeps the runs that were
- * seen with its history, and how far. Any other must show the last commit in its log files, or a slot that was saved after it.
+ * server that is not decoded has restarted. The log keeps the runs that were seen with its history, and how far. That
+ * counts only while a session with the run lasts, since a machine can be restored with its memory. Any other must show the last commit in its log files, or a slot that was saved after it.
  */
 final class Continuity {
     private static final Logger LOG = LoggerFactory.getLogger(Continuity.class);
@@ -87,7 +88,7 @@ final class Continuity {
         if (primaryProves) {
             throw Stall.waiting(own + " has yet to replay as far as the primary keeps its log");
         }
-        String message = "the server has restarted and has neither the source's slot nor the log at position "
+        String message = "the server has been out of sight, and has neither the source's slot nor the log at position "
                 + log.lastCommit() + ", so it may have been restored from an older copy. To accept it as it is, run "
                 + Survey.resync(bench.source());
         throw survey.silences().isEmpty() ? Stall.stoppedForGood(message) : Stall.stopped(message);
@@ -113,36 +114,29 @@ final class Continuity {
 
     /** Whether the server has the history in which these tables were defined. */
     Past pastOf(List<TableDef> tables, Session control) throws SQLException, Stall {
-        Upstream.Witness last = tables.stream()
-                .flatMap(table -> Stream.ofNullable(table.original()))
-                .flatMap(original -> Stream.ofNullable(original.witness()))
-                .max(Comparator.comparingLong(Upstream.Witness::position))
-                .orElse(null);
-        if (last == null) {
-            return Past.UNKNOWN;
-        }
-        Sighting own = own(bench.servers().within(PATIENCE), control);
-        return last.timeline() != 0 && own.history().numberAt(last.position() - 1) != last.timeline()
-                ? Past.ERASED
-                : pastOf(own, new TableMapping.Alteration(last.position(), last.digest()), false);
+        Upstream.Witness last = lastWitnessOf(tables).orElse(null);
+        return last == null ? Past.UNKNOWN : pastOf(own(bench.servers().within(PATIENCE), control), last);
     }
 
     /** The origin with all that has been learnt of other runs, now that the stream has come this far. */
     Provenance withNewlySeen(Provenance origin, long head) throws Stall {
         Survey survey = bench.servers().within(RECENTLY);
         Sighting own = survey.from(server)
-                .filter(seen -> origin.hasSeen(seen.startedAt()))
+                .filter(seen ->
+                        origin.hasSeen(seen.startedAt()) && bench.servers().isProven(seen))
                 .orElse(null);
         Provenance later = origin;
         for (Sighting seen : survey.answering()) {
             long run = seen.startedAt();
+            boolean watched = bench.servers().isProven(seen);
             if (own == null
-                    || origin.vouchesFor(run, seen.standby(), Long.MAX_VALUE)
+                    || run == own.startedAt()
+                    || (watched && origin.vouchesFor(run, seen.standby(), Long.MAX_VALUE))
                     || !seen.timeline().equals(origin.timeline())
                     || seen.history().isRivalOf(origin.history())) {
                 continue;
             }
-            if (seen.standby() && origin.hasSeen(run)) {
+            if (watched && seen.standby() && origin.hasSeen(run)) {
                 later = withLatestMatch(later, run, bench.servers().sharedBy(own, seen));
                 continue;
             }
@@ -152,6 +146,7 @@ final class Continuity {
                         "Server {} has the history of source {}",
                         seen.server(),
                         bench.source().name());
+                bench.servers().noteProven(seen);
                 later = seen.standby() ? later.seeing(run, shared) : later.seeing(List.of(run));
             } else if (seen.equals(survey.primary()) && searched.add(run)) {
                 stopIfErased(seen);
@@ -193,6 +188,19 @@ final class Continuity {
         return pastOf(seen, alteration, mayLag) != Past.ERASED;
     }
 
+    private static Optional<Upstream.Witness> lastWitnessOf(List<TableDef> tables) {
+        return tables.stream()
+                .flatMap(table -> Stream.ofNullable(table.original()))
+                .flatMap(original -> Stream.ofNullable(original.witness()))
+                .max(Comparator.comparingLong(Upstream.Witness::position));
+    }
+
+    private Past pastOf(Sighting seen, Upstream.Witness witness) throws SQLException {
+        return witness.timeline() != 0 && seen.history().numberAt(witness.position() - 1) != witness.timeline()
+                ? Past.ERASED
+                : pastOf(seen, new TableMapping.Alteration(witness.position(), witness.digest()), false);
+    }
+
     private Past pastOf(Sighting seen, TableMapping.Alteration alteration, boolean mayLag) throws SQLException {
         if (alteration.digest() == null) {
             return Past.UNKNOWN;
@@ -216,8 +224,17 @@ final class Continuity {
         Slot.State slot = seen.slot();
         long needed = lastTaken(log);
         return hasLastCommit(seen, log)
-                || origin.vouchesFor(seen.startedAt(), seen.standby(), needed)
-                || (slot != null && slot.confirmed() >= needed);
+                || (bench.servers().isProven(seen) && origin.vouchesFor(seen.startedAt(), seen.standby(), needed))
+                || (slot != null && slot.confirmed() >= needed)
+                || hasLogPast(seen, needed, log);
+    }
+
+    /** A source that has had no commit since its snapshot, or since DDL, has a digest of the server's log from then. */
+    private boolean hasLogPast(Sighting seen, long needed, Standing log) throws SQLException {
+        Upstream.Witness last = TableMapping.of(log)
+                .flatMap(ledger -> lastWitnessOf(ledger.definitions()))
+                .orElse(null);
+        return last != null && last.position() >= needed && pastOf(seen, last) == Past.KEPT;
     }
 
     /** Whether another standby has a proof, and the same log as this server at a later position. */
@@ -248,6 +265,7 @@ final class Continuity {
         Mark mark = log.mark();
         Session session = sessions.openForReplication(seen.server(), PATIENCE);
         try {
+            session.requireRun(seen.startedAt());
             if (session.position() < log.lastDecoded()) {
                 if (seen.standby()) {
                     return false;

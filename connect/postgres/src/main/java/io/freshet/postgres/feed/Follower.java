@@ -39,6 +39,7 @@ final class Follower implements AutoCloseable {
     private final Workbench bench;
     private final PostgresSourceDef source;
     private final Sessions sessions;
+    private final Sighting chosen;
     private final PostgresSourceDef.Server server;
     private final Continuity continuity;
     private final Session control;
@@ -50,12 +51,14 @@ final class Follower implements AutoCloseable {
     private @Nullable BatchReader batches;
 
     /** @param sessions the caller closes them */
-    Follower(Workbench bench, Sessions sessions, PostgresSourceDef.Server server, Consumer<Observation.Answer> answers)
+    Follower(Workbench bench, Sessions sessions, Sighting chosen, Consumer<Observation.Answer> answers)
             throws SQLException {
         this.bench = bench;
         this.source = bench.source();
         this.sessions = sessions;
-        this.server = server;
+        this.chosen = chosen;
+        this.server = chosen.server();
+        sessions.pin(server, chosen.startedAt());
         this.continuity = new Continuity(bench, sessions, server);
         this.control = sessions.openForReplication(server, TIMEOUT);
         this.watch = new CatalogWatch(control, source.publication());
@@ -85,7 +88,8 @@ final class Follower implements AutoCloseable {
     Observation restart(Catalog catalog, long after, boolean forgotten)
             throws SQLException, Stall, InterruptedException {
         Observation.Restarted restarted =
-                new Snapshot(bench, pending, continuity).begin(watch, catalog, after, forgotten);
+                new Snapshot(bench, pending, continuity, chosen).begin(watch, catalog, after, forgotten);
+        bench.servers().noteProven(chosen);
         describe(restarted.origin(), restarted.position());
         return restarted;
     }
@@ -155,9 +159,11 @@ final class Follower implements AutoCloseable {
                 throw new Stall(Stall.Kind.INVALID, "the server's log may not be the one that was followed");
             case SAME -> {
                 LOG.info("Decoding source {} from {}, after position {}", source.name(), server, log.head());
-                tables.see(tables.origin().readFrom(control.startedAt(), log.head()));
+                tables.see(tables.origin().readFrom(chosen.startedAt(), log.head()));
+                bench.servers().noteProven(chosen);
                 changes.startConfirming();
-                yield new BatchReader(bench, pending, watch, tables, continuity, changes, chunks);
+                yield new BatchReader(
+                        bench, pending, watch, tables, continuity, changes, chunks, new ServerChoice(chosen));
             }
         };
     }

@@ -42,7 +42,10 @@ final class HistoryChecks {
             Standing standing = log.get();
             Provenance origin = Provenance.of(standing);
             if (origin != null && (standing.stop() != null || !mayBeRestored(survey, origin))) {
-                long shared = mayBeRestored(survey, origin) ? 0 : shared(survey, origin);
+                long shared =
+                        mayBeRestored(survey, origin) || (standing.stop() != null && wasOutOfSight(survey, origin))
+                                ? 0
+                                : shared(survey, origin);
                 ReusedPositions reused = shared < standing.head()
                         ? new ReusedPositions(shared, standing.head()).and(origin.reused())
                         : origin.reused();
@@ -64,6 +67,12 @@ final class HistoryChecks {
     private static boolean mayBeRestored(Survey survey, Provenance origin) {
         Sighting primary = survey.primary();
         return primary != null && primary.timeline().equals(origin.timeline()) && !origin.hasSeen(primary.startedAt());
+    }
+
+    /** A machine that is restored with its memory keeps its start time too. */
+    private boolean wasOutOfSight(Survey survey, Provenance origin) {
+        Sighting primary = survey.primary();
+        return primary != null && primary.timeline().equals(origin.timeline()) && !servers.isProven(primary);
     }
 
     /** A standby shows a promotion too, once it follows the new primary. */

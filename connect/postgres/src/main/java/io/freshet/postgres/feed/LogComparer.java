@@ -104,9 +104,7 @@ final class LogComparer {
     Long digestBefore(Sighting seen, long end) throws SQLException {
         Session session = sessions.openForReplication(seen.server(), TIMEOUT);
         try {
-            if (session.startedAt() != seen.startedAt()) {
-                throw new SQLException("the server has restarted");
-            }
+            session.requireRun(seen.startedAt());
             return session.position() < end
                     ? null
                     : new WalFiles(session, seen.history().numberAt(end - 1)).digestBefore(end);

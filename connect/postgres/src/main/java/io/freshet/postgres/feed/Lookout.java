@@ -3,10 +3,12 @@ package io.freshet.postgres.feed;
 import io.freshet.connect.api.Confidential;
 import io.freshet.connect.api.Timeline;
 import io.freshet.plan.PostgresSourceDef;
+import io.freshet.postgres.server.AddressWatch;
 import io.freshet.postgres.server.Histories;
 import io.freshet.postgres.server.History;
 import io.freshet.postgres.server.Hold;
 import io.freshet.postgres.server.LeaderMark;
+import io.freshet.postgres.server.Prerequisites;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
@@ -16,6 +18,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Watches one server, on a thread of its own, so that a silent one holds nothing else up. */
@@ -34,13 +37,15 @@ final class Lookout {
     private final Hold hold;
     private final Runnable onLost;
     private final Semaphore pokes = new Semaphore(0);
+    private final Alternation alternation = new Alternation();
+    private long watches;
     private @Nullable Sighting latest;
     private @Nullable String failure;
     private volatile boolean silent;
     private long finishedNanos = System.nanoTime();
     private long sweepAtNanos = System.nanoTime();
 
-    /** @param onLost called when the session breaks, unless the server is shutting down and will end the others itself */
+    /** @param onLost called when the address moves or the session breaks, unless the server is shutting down and will end the others itself */
     Lookout(
             PostgresSourceDef.Server server,
             Sessions sessions,
@@ -59,8 +64,17 @@ final class Lookout {
     /** Returns only when the thread is interrupted. */
     void watch() throws InterruptedException {
         while (true) {
-            try (Session session = connect()) {
+            AtomicReference<SQLException> moved = new AtomicReference<>();
+            try (Session session = connect();
+                    AddressWatch _ = new AddressWatch(sessions, server, session, moved::set)) {
+                if (!alternation.isSettledOn(session.startedAt(), System.nanoTime())) {
+                    throw new SQLException(Prerequisites.BALANCED);
+                }
+                watches++;
                 for (Sighting last = null; ; rest()) {
+                    if (moved.get() != null) {
+                        throw moved.get();
+                    }
                     if (isSweepDue()) {
                         sweep(session);
                     }
@@ -72,7 +86,7 @@ final class Lookout {
                 silent = e.getCause() instanceof SocketTimeoutException
                         || e.getCause() instanceof NoRouteToHostException;
                 finish(latest(), Sessions.describe(e), System.nanoTime());
-                if (!sessions.isShuttingDown(server, e)) {
+                if (e instanceof Sessions.Moved || !sessions.isShuttingDown(server, e)) {
                     onLost.run();
                 }
                 rest();
@@ -167,6 +181,7 @@ final class Lookout {
                         row.getBoolean(3),
                         row.getBoolean(4),
                         row.getLong(5),
+                        watches,
                         askedAt));
         // A promotion in between would pair a primary with its old timeline.
         return session.timeline().equals(timeline) ? seen : look(session, null);

@@ -111,7 +111,7 @@ final class PostgresConnection implements Connection {
                 .ask(activity.triesSinceStreaming++ < IMPATIENT_TRIES ? SURVEY_PATIENCE : LONG_SURVEY_PATIENCE)
                 .choose(log, System.nanoTime() - activity.streamedAtNanos < patience);
         activity.reading = new Activity.Reading(choice.from().server(), sessions);
-        follower = new Follower(bench, sessions, choice.from().server(), observer::accept);
+        follower = new Follower(bench, sessions, choice.from(), observer::accept);
         return follower().open(choice.snapshotReason());
     }
 

@@ -1,6 +1,5 @@
 package io.freshet.postgres.feed;
 
-import io.freshet.plan.PostgresSourceDef;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -8,17 +7,20 @@ import org.jspecify.annotations.Nullable;
 final class ServerChoice {
     private static final Duration BEHIND = Duration.ofSeconds(1);
 
-    private final PostgresSourceDef.Server server;
+    private final Sighting chosen;
     /** Where another server stood a while ago. */
     private @Nullable Sighting rival;
 
-    ServerChoice(PostgresSourceDef.Server server) {
-        this.server = server;
+    ServerChoice(Sighting chosen) {
+        this.chosen = chosen;
     }
 
     @Nullable
     String reasonToLeave(Survey survey, long head, long describedAt) {
-        Sighting own = survey.from(server).orElse(null);
+        Sighting own = survey.from(chosen.server()).orElse(null);
+        if (own != null && own.watch() != chosen.watch()) {
+            return own + " has been out of sight, and may be another server";
+        }
         if (own != null && !own.standby() && own.takesAnyStandby()) {
             return own + " would take Freshet for a synchronous standby";
         }
@@ -26,7 +28,7 @@ final class ServerChoice {
             return own + " does not follow the new primary";
         }
         Sighting best = survey.withSlot(head)
-                .filter(seen -> seen.standby() && !seen.server().equals(server))
+                .filter(seen -> seen.standby() && seen.startedAt() != chosen.startedAt())
                 .findFirst()
                 .orElse(null);
         if (best == null) {

@@ -35,6 +35,9 @@ final class Servers {
     /** For each server, the last time that its log was found to be the same as another's. */
     private final Map<PostgresSourceDef.Server, Match> matches = new ConcurrentHashMap<>();
 
+    /** For each server, the last {@link Sighting#watch} in which it was found to have the log's history. */
+    private final Map<PostgresSourceDef.Server, Long> proven = new ConcurrentHashMap<>();
+
     private record Match(Set<Long> runs, long upto) {}
 
     Servers(
@@ -99,6 +102,16 @@ final class Servers {
     /** The last that was heard from each server that has ever answered. */
     List<Sighting> latest() {
         return lookouts().stream().map(Lookout::latest).filter(Objects::nonNull).toList();
+    }
+
+    /** The server has been found to have the log's history since it was sighted so. */
+    void noteProven(Sighting seen) {
+        proven.merge(seen.server(), seen.watch(), Math::max);
+    }
+
+    /** Whether one session has lasted from such a finding to this sighting, so that the server can't have been restored in between. */
+    boolean isProven(Sighting seen) {
+        return proven.getOrDefault(seen.server(), -1L) == seen.watch();
     }
 
     /** Neither can come to have the other's history without a restart. */

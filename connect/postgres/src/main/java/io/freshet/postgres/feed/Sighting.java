@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param position how far it has replayed, or flushed if it is a primary
  * @param takesAnyStandby whether it would count a reader of its slot as a synchronous standby
  * @param startedAt tells this run of the server from any other
+ * @param watch counts its lookout's sessions. A machine that is restored with its memory keeps its start time, but no session.
  * @param atNanos when it was asked
  */
 record Sighting(
@@ -24,6 +25,7 @@ record Sighting(
         boolean hasHold,
         boolean takesAnyStandby,
         long startedAt,
+        long watch,
         long atNanos) {
 
     Timeline timeline() {

@@ -27,10 +27,12 @@ final class Snapshot {
     private final Workbench bench;
     private final PendingDdl pending;
     private final Continuity continuity;
+    private final Sighting chosen;
     private final Standing log;
     private final @Nullable Origin before;
 
-    Snapshot(Workbench bench, PendingDdl pending, Continuity continuity) {
+    Snapshot(Workbench bench, PendingDdl pending, Continuity continuity, Sighting chosen) {
+        this.chosen = chosen;
         this.bench = bench;
         this.pending = pending;
         this.continuity = continuity;
@@ -85,16 +87,17 @@ final class Snapshot {
                                 .filter(seen -> seen.timeline().equals(history.timeline()))
                                 .map(Sighting::startedAt)
                                 .toList())
-                        .readFrom(control.startedAt(), position)
+                        .readFrom(chosen.startedAt(), position)
                         .toOrigin());
     }
 
-    /** A server that has restarted may have been taken back, if only to the last commit. */
-    private @Nullable ReusedPositions reused(History history, long shown) throws SQLException {
-
+    /** A server that has restarted, or has been out of sight, may have been taken back, if only to the last commit. */
+    private @Nullable ReusedPositions reused(History history, long shown) {
         Provenance earlier = Provenance.of(log);
         ReusedPositions already = earlier == null ? null : earlier.reused();
-        long shared = earlier == null || !earlier.hasSeen(pending.control().startedAt())
+        long shared = earlier == null
+                        || !earlier.hasSeen(chosen.startedAt())
+                        || !bench.servers().isProven(chosen)
                 ? 0
                 : history.shares(earlier.history());
         return shared < shown ? new ReusedPositions(shared, shown).and(already) : already;

@@ -64,7 +64,9 @@ final class SpareSlots {
                 try {
                     if (seen.slot() != null && isOfNoUse(seen, now)) {
                         giveUp(seen);
-                    } else if (read != null && !read.equals(seen) && mayTouch(survey, seen, now.head())) {
+                    } else if (read != null
+                            && read.startedAt() != seen.startedAt()
+                            && mayTouch(survey, seen, now.head())) {
                         keep(seen, read, now.head(), round % PERIODS_BETWEEN_ADVANCES == 0);
                     }
                 } catch (Stall e) {
@@ -104,6 +106,7 @@ final class SpareSlots {
     /** Only a new snapshot can go on, and that makes its own slot. Whoever leads after a RESYNC ends this session. */
     private void giveUp(Sighting seen) throws SQLException, Stall, InterruptedException {
         try (Session session = sessions.open(seen.server(), TIMEOUT)) {
+            session.requireRun(seen.startedAt());
             bench.confirmForSlot();
             slot.drop(session);
             LOG.info("Dropped the slot {} on {}, since its source is stopped", slot.name(), seen.server());
@@ -123,6 +126,7 @@ final class SpareSlots {
             return;
         }
         try (Session session = sessions.openForReplication(seen.server(), TIMEOUT)) {
+            session.requireRun(seen.startedAt());
             if (!seen.standby()) {
                 slot.drop(session);
             } else if (usable && !slot.isOfAnotherDatabase(session)) {

@@ -3,6 +3,7 @@ package io.freshet.postgres.probe;
 import io.freshet.connect.api.Timeline;
 import io.freshet.connect.api.Visibility;
 import io.freshet.plan.PostgresSourceDef;
+import io.freshet.postgres.server.AddressWatch;
 import io.freshet.postgres.server.Hold;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
@@ -53,7 +54,8 @@ final class JdbcLine implements Line {
                 .daemon()
                 .name(env.self().name() + "/probe-" + source.name())
                 .start(() -> {
-                    try (Session session = sessions.open(server, TIMEOUT)) {
+                    try (Session session = sessions.open(server, TIMEOUT);
+                            AddressWatch _ = new AddressWatch(sessions, server, session, this::fail)) {
                         Timeline timeline = prepare(session, server);
                         answer(() -> onOpen.accept(timeline));
                         while (true) {
@@ -137,6 +139,12 @@ final class JdbcLine implements Line {
         sessions.close();
     }
 
+    private void fail(SQLException cause) {
+        requests.add(_ -> {
+            throw cause;
+        });
+    }
+
     private Timeline prepare(Session session, PostgresSourceDef.Server server) throws SQLException {
         session.execute(Hold.LIMITS);
         pages = WalPages.of(session);
@@ -153,9 +161,7 @@ final class JdbcLine implements Line {
             return told.getAsLong();
         }
         try (Session sender = sessions.openForReplication(server, TIMEOUT)) {
-            if (sender.startedAt() != session.startedAt()) {
-                throw new SQLException("its address has led to two servers");
-            }
+            sender.requireRun(session.startedAt());
             return sender.timeline().systemId();
         }
     }

@@ -32,14 +32,15 @@ public record Histories(Sessions sessions, PostgresSourceDef.Server server) {
                     Integer.parseInt(lines.get(i)[0]),
                     entered,
                     position,
-                    lines.size() - i <= MOST_DIGESTS ? digestAt(entered, position) : null));
+                    lines.size() - i <= MOST_DIGESTS ? digestAt(session, entered, position) : null));
         }
         return new History(timeline, promotions);
     }
 
-    private @Nullable Long digestAt(int timeline, long position) throws SQLException {
+    private @Nullable Long digestAt(Session asked, int timeline, long position) throws SQLException {
         Session reading = sessions.openForReplication(server, TIMEOUT);
         try {
+            reading.requireRun(asked.startedAt());
             return new WalFiles(reading, timeline).digestAt(position);
         } finally {
             reading.abort();

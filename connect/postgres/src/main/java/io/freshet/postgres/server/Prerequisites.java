@@ -12,10 +12,17 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a source's servers before it is made or changed, and names everything that has to change at once. */
 public final class Prerequisites {
+    public static final String BALANCED =
+            "its address leads to several servers in turn, which Freshet can't follow: list each by an address of its own";
+
+    /** A balancer that draws at random between two servers passes this many once in 256 times, and its lookout then finds it. */
+    private static final int LOGINS = 8;
+
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final int OLDEST_VERSION = 16;
     /** For decoding, for the checks beside it, and for watching the server; twice over while a leader is replaced. */
@@ -28,6 +35,7 @@ public final class Prerequisites {
                    current_setting('synchronous_standby_names') AS synchronous,
                    current_setting('max_wal_senders')::int - (SELECT count(*) FROM pg_stat_replication) AS senders,
                    current_setting('max_replication_slots')::int - (SELECT count(*) FROM pg_replication_slots) AS slots,
+                   current_setting('max_slot_wal_keep_size') <> '-1' AS limited,
                    to_regrole('rds_replication') IS NOT NULL AS amazon,
                    (SELECT bool_and(has_function_privilege(oid, 'EXECUTE')) FROM pg_proc WHERE proname = 'pg_logical_emit_message') AS flushes,
                    (SELECT bool_and(has_function_privilege(oid, 'EXECUTE')) FROM pg_proc WHERE proname = 'pg_log_standby_snapshot') AS hurries,
@@ -36,32 +44,46 @@ public final class Prerequisites {
     private final Sessions sessions;
     private final PostgresSourceDef source;
     private final boolean isNew;
+    private final Predicate<PostgresSourceDef.Server> mayBeUnlimited;
     private final Set<String> problems = new LinkedHashSet<>();
     private final List<String> notices = new ArrayList<>();
     private final Set<String> databases = new HashSet<>();
     private final List<Long> runs = new ArrayList<>();
+    private boolean slotsLimited = true;
 
     /**
      * The publication as the primary had it by this position, and what the user should know.
      *
      * @param runs when each server was started
+     * @param slotsLimited whether every server limits the log that a slot keeps
      */
-    public record Passed(Publication publication, long position, List<String> notices, List<Long> runs) {}
+    public record Passed(
+            Publication publication, long position, List<String> notices, List<Long> runs, boolean slotsLimited) {}
 
-    private Prerequisites(Sessions sessions, PostgresSourceDef source, boolean isNew) {
+    private Prerequisites(
+            Sessions sessions,
+            PostgresSourceDef source,
+            boolean isNew,
+            Predicate<PostgresSourceDef.Server> mayBeUnlimited) {
         this.sessions = sessions;
         this.source = source;
         this.isNew = isNew;
+        this.mayBeUnlimited = mayBeUnlimited;
     }
 
     /**
      * Checks every server of the source.
      *
      * @param isNew whether nothing of it is on the servers yet
+     * @param mayBeUnlimited the servers that need not limit the log that a slot keeps
      * @throws SqlException 08006 if a server can't be reached, and 55000 if something must be changed
      */
-    public static Passed check(Sessions sessions, PostgresSourceDef source, boolean isNew) {
-        return new Prerequisites(sessions, source, isNew).check();
+    public static Passed check(
+            Sessions sessions,
+            PostgresSourceDef source,
+            boolean isNew,
+            Predicate<PostgresSourceDef.Server> mayBeUnlimited) {
+        return new Prerequisites(sessions, source, isNew, mayBeUnlimited).check();
     }
 
     private Passed check() {
@@ -72,10 +94,13 @@ public final class Prerequisites {
             boolean isPrimary = i == 0;
             String label = (isPrimary ? "the primary " : "the standby ") + server;
             try (Session session = sessions.open(server, TIMEOUT)) {
-                runs.add(session.startedAt());
+                long run = session.startedAt();
+                runs.add(run);
+                require(leadsOnlyTo(server, run), label + ": " + BALANCED);
                 OptionalLong system = session.systemId();
                 boolean recent = session.one(FACTS, facts -> {
                     tryReplication(server, label, session, facts);
+                    requireSlotLimit(server, label, facts);
                     return judge(label, isPrimary, system, facts);
                 });
                 if (recent && isPrimary) {
@@ -96,7 +121,31 @@ public final class Prerequisites {
                     "PostgreSQL is not ready to be source \"" + source.name() + "\":\n- "
                             + String.join("\n- ", problems));
         }
-        return new Passed(publication, position, notices, runs);
+        return new Passed(publication, position, notices, runs, slotsLimited);
+    }
+
+    private boolean leadsOnlyTo(PostgresSourceDef.Server server, long run) throws SQLException {
+        for (int login = 0; login < LOGINS; login++) {
+            if (sessions.runAt(server, TIMEOUT) != run) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** A primary needs one behind a standby too: it gets the slot if it is ever read, and may become a standby itself. */
+    private void requireSlotLimit(PostgresSourceDef.Server server, String label, ResultSet facts) throws SQLException {
+        if (facts.getBoolean("limited")) {
+            return;
+        }
+        slotsLimited = false;
+        require(
+                mayBeUnlimited.test(server),
+                label + " would keep its log without limit while Freshet is down, until its disk is full: "
+                        + (facts.getBoolean("amazon")
+                                ? "set max_slot_wal_keep_size in its parameter group"
+                                : "run ALTER SYSTEM SET max_slot_wal_keep_size = '10GB' and SELECT pg_reload_conf() there")
+                        + ", with a size that it can spare. To accept the risk instead, add the option unlimited_slots 'accept'");
     }
 
     /** Managed servers give the right to replicate in ways of their own, so only trying it tells. */
@@ -104,6 +153,7 @@ public final class Prerequisites {
             throws SQLException {
         try (Session session = sessions.openForReplication(server, TIMEOUT)) {
             session.timeline();
+            require(session.startedAt() == ordinary.startedAt(), label + ": " + BALANCED);
         } catch (SQLException e) {
             boolean full = Sessions.isCrowded(e);
             if (full ? !mayUseSlots(ordinary) : isDenial(e)) {

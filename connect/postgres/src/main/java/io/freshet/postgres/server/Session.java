@@ -128,6 +128,13 @@ public final class Session implements AutoCloseable {
         return one("SELECT " + STARTED_AT, row -> row.getLong(1));
     }
 
+    /** Fails unless the server is the one that was started then. */
+    public void requireRun(long run) throws SQLException {
+        if (startedAt() != run) {
+            throw new Sessions.Moved();
+        }
+    }
+
     /** Which transactions have ended. */
     public Visibility visibility() throws SQLException {
         return one("SELECT pg_current_snapshot()", row -> Visibility.parse(row.getString(1)));

@@ -54,10 +54,20 @@ public final class Sessions implements AutoCloseable {
         }
     }
 
+    /** A URL has led to another server than it did before, or to the same after a restart. */
+    public static final class Moved extends SQLException {
+        private static final long serialVersionUID = 1;
+
+        Moved() {
+            super("it has restarted, or its address has led to another server", SqlState.CONNECTION_FAILURE.code());
+        }
+    }
+
     private final ClusterConfig config;
     private final @Nullable LeaderMark mark;
     private final Set<Session> open = ConcurrentHashMap.newKeySet();
     private final Map<PostgresSourceDef.Server, String> currencies = new ConcurrentHashMap<>();
+    private final Map<PostgresSourceDef.Server, Long> pinned = new ConcurrentHashMap<>();
     private volatile boolean closed;
 
     public Sessions(ClusterConfig config) {
@@ -84,6 +94,21 @@ public final class Sessions implements AutoCloseable {
         Properties properties = new Properties();
         properties.setProperty("replication", "database");
         return open(server, timeout, properties);
+    }
+
+    /**
+     * Lets every later session with this server be only with this run of it. DNS or a balancer may send each login to another,
+     * and what one server says must never be combined with another's stream.
+     */
+    public void pin(PostgresSourceDef.Server server, long run) {
+        pinned.put(server, run);
+    }
+
+    /** When the server was started that a login leads to now. It costs the server one short query. */
+    public long runAt(PostgresSourceDef.Server server, Duration timeout) throws SQLException {
+        try (Session session = new Session(connect(server, timeout, new Properties()), _ -> {})) {
+            return session.startedAt();
+        }
     }
 
     /** The first line of what the server or the driver said. The rest may quote rows. */
@@ -184,6 +209,10 @@ public final class Sessions implements AutoCloseable {
                 session.close();
             }
             configure(session, isLeadersSender(properties) ? UNMARKED_IDLE_LIMIT : "0");
+            Long run = pinned.get(server);
+            if (run != null) {
+                session.requireRun(run);
+            }
             pinCurrency(server, session);
             if (mark != null) {
                 mark.putOn(session);

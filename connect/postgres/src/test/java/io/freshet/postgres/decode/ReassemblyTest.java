@@ -153,7 +153,7 @@ class ReassemblyTest {
     }
 
     private SavepointOutcomes outcomes() throws SQLException {
-        return new SavepointOutcomes(sessions, server, reader.startedAt(), () -> {});
+        return new SavepointOutcomes(sessions, server, () -> {});
     }
 
     private List<Frame> decode(boolean inParts) throws SQLException {

@@ -211,6 +211,7 @@ class FailoverModelTest {
                             false,
                             false,
                             servers.indexOf(server),
+                            1,
                             clock);
                     answering.add(server.last);
                 } else {

@@ -19,9 +19,9 @@ class SurveyTest {
             new Provenance(HISTORY.timeline(), 0, 0, null, null, List.of(), null, null);
     private static final Standing LOG = new Standing(10, 10, ORIGIN.toOrigin(), null, Map.of(), null, null, null);
 
-    private final Sighting standby = new Sighting(server("first"), HISTORY, true, 20, null, false, true, 1, 0);
+    private final Sighting standby = new Sighting(server("first"), HISTORY, true, 20, null, false, true, 1, 1, 0);
     private final Sighting primary =
-            new Sighting(server("second"), HISTORY, false, 20, new Slot.State(false, 1, 0), false, true, 2, 0);
+            new Sighting(server("second"), HISTORY, false, 20, new Slot.State(false, 1, 0), false, true, 2, 1, 0);
 
     @Test
     void aPrimaryThatTakesAnySynchronousStandbyGivesWayToOneThoughItHasTheOnlySlot() throws Stall {

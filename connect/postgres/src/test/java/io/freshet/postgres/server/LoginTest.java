@@ -54,10 +54,11 @@ class LoginTest {
                     Urls.parse("primary", postgres.url("postgres") + "?user=app&password=x", config);
             PostgresSourceDef source = new PostgresSourceDef(1, "s", List.of(server), "p", 0, 0);
 
-            assertThatThrownBy(() -> Prerequisites.check(sessions, source, true))
+            assertThatThrownBy(() -> Prerequisites.check(sessions, source, true, _ -> false))
                     .hasMessageContaining("GRANT rds_replication TO app");
             postgres.execute("postgres", "ALTER ROLE app REPLICATION");
-            assertThat(Prerequisites.check(sessions, source, true).position()).isPositive();
+            assertThat(Prerequisites.check(sessions, source, true, _ -> false).position())
+                    .isPositive();
 
             postgres.execute("postgres", "REVOKE EXECUTE ON FUNCTION pg_stat_get_wal_receiver FROM PUBLIC");
             Session session = sessions.open(server, Duration.ofSeconds(30));

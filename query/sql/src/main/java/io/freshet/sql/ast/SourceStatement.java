@@ -31,7 +31,8 @@ public record SourceStatement(String name, Action action) implements Statement.U
 
     public record Drop(boolean ifExists, boolean cascade) implements Action {}
 
-    public record Servers(String primary, List<String> standbys) {}
+    /** @param unlimitedSlots whether a server is accepted whose disk the source's slot could fill */
+    public record Servers(String primary, List<String> standbys, boolean unlimitedSlots) {}
 
     public String tag() {
         return (action instanceof Create ? "CREATE" : action instanceof Drop ? "DROP" : "ALTER") + " SOURCE";

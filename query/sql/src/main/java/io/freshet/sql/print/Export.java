@@ -186,6 +186,9 @@ public final class Export {
                 .forEach(server ->
                         options.add((options.isEmpty() ? "primary " : "standby ") + Identifiers.literal(url(server))));
         options.add("publication " + Identifiers.literal(source.publication()));
+        if (source.slotsLimited() == null) {
+            options.add("unlimited_slots 'accept'");
+        }
         add("CREATE SOURCE " + Identifiers.quote(source.name()) + " FROM POSTGRES " + list(options));
     }
 

@@ -11,6 +11,8 @@ import java.util.Map;
 
 /** CREATE, ALTER and DROP SOURCE. */
 final class SourceParser {
+    private static final String UNLIMITED_SLOTS = "unlimited_slots";
+
     private final Tokens in;
 
     SourceParser(Tokens in) {
@@ -26,7 +28,7 @@ final class SourceParser {
             boolean ifNotExists = in.accept("if", "not", "exists");
             String name = in.name();
             in.expect("from", "postgres");
-            Map<String, List<String>> options = options("primary", "standby", "publication");
+            Map<String, List<String>> options = options("primary", "standby", "publication", UNLIMITED_SLOTS);
             return new SourceStatement(
                     name, new SourceStatement.Create(ifNotExists, servers(options), only(options, "publication")));
         }
@@ -41,7 +43,7 @@ final class SourceParser {
 
     private SourceStatement.Action alteration() {
         if (in.accept("set")) {
-            return new SourceStatement.Move(servers(options("primary", "standby")));
+            return new SourceStatement.Move(servers(options("primary", "standby", UNLIMITED_SLOTS)));
         }
         if (in.accept("resync")) {
             return new SourceStatement.Resync();
@@ -75,7 +77,14 @@ final class SourceParser {
     }
 
     private static SourceStatement.Servers servers(Map<String, List<String>> options) {
-        return new SourceStatement.Servers(only(options, "primary"), options.getOrDefault("standby", List.of()));
+        String unlimited = options.containsKey(UNLIMITED_SLOTS) ? only(options, UNLIMITED_SLOTS) : "refuse";
+        if (!unlimited.matches("accept|refuse")) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "the option \"" + UNLIMITED_SLOTS + "\" must be 'accept' or 'refuse'");
+        }
+        return new SourceStatement.Servers(
+                only(options, "primary"), options.getOrDefault("standby", List.of()), unlimited.equals("accept"));
     }
 
     private static String only(Map<String, List<String>> options, String name) {

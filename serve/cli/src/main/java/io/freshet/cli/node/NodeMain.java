@@ -20,6 +20,7 @@ import io.freshet.store.StoreNode;
 import io.freshet.worker.WorkerNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +42,10 @@ public final class NodeMain {
     }
 
     public static void run(Path clusterFile, String name, Path folder) throws IOException, InterruptedException {
+        // A failover moves a name, and the JVM would keep the old address for 30 s. It reads this at its first look-up.
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        // The last good address still serves while the name server fails, or another thread waits for it.
+        Security.setProperty("networkaddress.cache.stale.ttl", "30");
         ClusterVersion.startAtOldest();
         System.getProperties().putIfAbsent(Logging.LEVEL_PROPERTY, "info");
         Long owner = Long.getLong(OWNER_PROPERTY);

@@ -39,11 +39,10 @@ final class SourceChanges {
                 () -> catalog.followed(statement.name()).orElseThrow();
         CompletableFuture<?> done = switch (statement.action()) {
             case SourceStatement.Create(boolean _, SourceStatement.Servers urls, String publication) ->
-                job.offload(() -> servers.create(
-                                bound.id(), statement.name(), urls.primary(), urls.standbys(), publication))
+                job.offload(() -> servers.create(bound.id(), statement.name(), listing(urls), publication))
                         .thenCompose(outcome -> commit(job, bound, outcome));
             case SourceStatement.Move(SourceStatement.Servers urls) ->
-                job.offload(() -> servers.move(source.get(), urls.primary(), urls.standbys()))
+                job.offload(() -> servers.move(source.get(), listing(urls)))
                         .thenCompose(move -> commit(job, bound, move.outcome())
                                 .thenCompose(after -> tidy(
                                         job,
@@ -79,6 +78,10 @@ final class SourceChanges {
             }
         };
         return done.thenApply(_ -> new Result.Tag(statement.tag()));
+    }
+
+    private static SourceAdmin.Listing listing(SourceStatement.Servers urls) {
+        return new SourceAdmin.Listing(urls.primary(), urls.standbys(), urls.unlimitedSlots());
     }
 
     private CompletableFuture<Catalog> commit(Job job, Bound.ManageSource bound, SourceAdmin.Outcome outcome) {

@@ -270,6 +270,26 @@ class PostgresEvidenceTest {
     }
 
     @Test
+    void aPartitionsPassingIdentityIsNoticedUnderTheKeysName() {
+        String swap = "ALTER TABLE t RENAME id TO x; ALTER TABLE t RENAME n TO id; ALTER TABLE t RENAME x TO n;";
+        try (Following source = Following.start(
+                "renamed_identity",
+                Following.shared(2),
+                "ALTER PUBLICATION freshet SET (publish_via_partition_root)",
+                "CREATE TABLE t (id int, day int, n int NOT NULL, body text STORAGE EXTERNAL) PARTITION BY LIST (day)",
+                "CREATE TABLE t1 (n int NOT NULL, body text STORAGE EXTERNAL, day int, id int, PRIMARY KEY (day, id), UNIQUE (day, n))",
+                "ALTER TABLE t ATTACH PARTITION t1 DEFAULT",
+                "INSERT INTO t SELECT i, 1, 10 * i, repeat(i::text, 4000) FROM generate_series(1, 2) i")) {
+            source.createView("renamed_identity_v", ALL);
+            source.assertSame("renamed_identity_v", ALL);
+            source.write("ALTER TABLE t1 REPLICA IDENTITY USING INDEX t1_day_n_key, DROP CONSTRAINT t1_pkey;" + swap
+                    + "UPDATE t SET n = 3 - n;" + swap
+                    + "ALTER TABLE t1 ADD PRIMARY KEY (day, id), REPLICA IDENTITY DEFAULT");
+            source.assertSame("renamed_identity_v", ALL);
+        }
+    }
+
+    @Test
     void aChildThatRejoinsItsParentIsReadByItsPresentColumns() {
         try (Following source = Following.start(
                 "rejoined",

@@ -73,7 +73,7 @@ class PostgresRestoresTest {
     }
 
     @Test
-    void aSlotThatIsLostWithNoRestoreCostsOnlyASnapshot() {
+    void aLostSlotCostsOnlyASnapshotIfTheServerCantHaveBeenRestored() {
         try (PostgresCluster servers = new PostgresCluster();
                 Following source = alone("unrestored", servers)) {
             PostgresServer server = servers.primary();
@@ -89,15 +89,32 @@ class PostgresRestoresTest {
             insertAndCheck(source, 3);
             insertAndCheck(source, 4);
 
-            // They don't, but it has been running all along.
+            // They don't, but a session with it has lasted all along.
+            source.write("ALTER ROLE freshet NOLOGIN");
+            source.write("""
+                    DO $$ BEGIN
+                      WHILE EXISTS (SELECT FROM pg_replication_slots) LOOP
+                        BEGIN
+                          PERFORM pg_terminate_backend(active_pid), pg_drop_replication_slot(slot_name) FROM pg_replication_slots;
+                        EXCEPTION WHEN object_in_use THEN END;
+                      END LOOP;
+                    END $$""");
+            recycleLog(source);
+            source.write("ALTER ROLE freshet LOGIN");
+            insertAndCheck(source, 5);
+            assertThat(source.snapshots()).isEqualTo(3);
+
+            // None has. It has the same start time, but so has a machine that is restored with its memory.
             servers.cut();
             source.write(
                     "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE usename = 'freshet'",
                     DROP_SLOT);
             recycleLog(source);
             servers.heal();
-            insertAndCheck(source, 5);
-            assertThat(source.snapshots()).isEqualTo(3);
+            source.awaitStatus("waiting_for", "may have been restored");
+            assertThat(source.status("state")).isEqualTo("stopped");
+            run("ALTER SOURCE unrestored RESYNC");
+            insertAndCheck(source, 6);
         }
     }
 
