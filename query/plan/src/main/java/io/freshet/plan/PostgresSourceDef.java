@@ -72,7 +72,7 @@ public record PostgresSourceDef(
     }
 
     public PostgresSourceDef withSlotsLimited(boolean limited) {
-        Boolean recorded = limited && ClusterVersion.spoken() >= 7 ? Boolean.TRUE : null;
+        Boolean recorded = (limited && ClusterVersion.spoken() >= 7) ? true : null;
         return new PostgresSourceDef(id, name, servers, publication, describedAt, resyncs, held, recorded);
     }
 

@@ -31,7 +31,7 @@ public record SourceStatement(String name, Action action) implements Statement.U
 
     public record Drop(boolean ifExists, boolean cascade) implements Action {}
 
-    /** @param unlimitedSlots whether a server is accepted whose disk the source's slot could fill */
+    /** With {@code unlimitedSlots}, a server is accepted whose disk the source's slot could fill. */
     public record Servers(String primary, List<String> standbys, boolean unlimitedSlots) {}
 
     public String tag() {
