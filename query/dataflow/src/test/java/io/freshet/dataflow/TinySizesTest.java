@@ -15,6 +15,6 @@ class TinySizesTest {
         OwnJvm.pass(
                 folder,
                 Map.of(Sizes.TINY_PROPERTY, true, "freshet.steps", 10),
-                ViewFilesTest.class.getName() + "#everyBuildAgreesWithPostgres");
+                ViewFilesTest.class.getName() + "#everyBuildAgreesWithPostgres+everyBuildAgreesOnDenseRecursions");
     }
 }

@@ -55,6 +55,12 @@ class ViewFilesTest {
         compare(file, 14, STEPS);
     }
 
+    /** A row must lose its derivations and get another within one round, which small tables seldom show. */
+    @Test
+    void everyBuildAgreesOnDenseRecursions() throws IOException, SQLException {
+        compare("recursion", 24, 20);
+    }
+
     @Test
     void everyBuildAgreesWhenChangesFillSeveralChunks() throws IOException, SQLException {
         compare("large", 5000, STEPS / 10);

@@ -17,7 +17,7 @@ public final class OwnJvm {
      * Throws with their failures unless some tests ran, and all passed.
      *
      * @param folder an empty one, for the JVM's output
-     * @param tests each as {@code CLASS} or {@code CLASS#METHOD}
+     * @param tests each as {@code CLASS} or {@code CLASS#METHOD+METHOD}
      */
     public static void pass(Path folder, Map<String, ?> properties, String... tests)
             throws IOException, InterruptedException {
