@@ -16,7 +16,7 @@ share an index, where one searches it while the other is walking it. `SpillingIn
 | Ordering `settle` so that it writes last | It mends this instance, and leaves the trap for the next change. |
 | Holding a round's whole output back | A round can have millions of rows, and they would have to spill. |
 
-**Tests.** The lesson was that no test met the boundaries. `Sizes` now names 28 of them, and one property shrinks them all: a chunk has two rows.
+**Tests.** The lesson was that no test met the boundaries. `Sizes` now names 29 of them, and one property shrinks them all: a chunk has two rows.
 It is read once, so that the compiler still sees constants, and so those tests start a JVM of their own. Without the fix, `TinySizesTest` failed for the file of recursions and no other, and
 `BigStepsTest` for one view of its thirty. To make the first cheaper, its tables were cut to 14 rows and its steps to 10, and it then passed without the fix. So recursions keep 24 rows and 20 steps.
 With the fix, they and `TinyDifferentialTest` found nothing more.
