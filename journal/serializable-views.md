@@ -20,6 +20,8 @@ The step is sent before the first write, and not with the commit. A doomed trans
 Another source is refused with `0A000`. To be right, its rows would have to stay still from a check there until the commit here. That takes locks which outlive a failover, or a commit in two logs.
 A PostgreSQL source can't write back, and still won't do: a reader could see its later commit without the writer that must come before it.
 
+A model that tried 50 forms of skew found two that still committed: a subscription's cursor, and `freshet.changes`. Both follow a log as far as it has come, and have no moment to check from. They are refused too.
+
 ## False conflicts
 
 The primary kept each table's last change in the same 32,768 slots as the keys. A few ten thousand changed rows of any other table therefore made a quiet table look changed, and so did any big commit or new index.

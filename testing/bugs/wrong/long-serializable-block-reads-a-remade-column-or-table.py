@@ -1,4 +1,4 @@
-"""A REPEATABLE READ block of eight reads or more gets two answers to one query after DDL, and commits.
+"""A SERIALIZABLE block of eight reads or more gets two answers to one query after DDL, and commits.
 
 Promise (P19, P71; docs/guides/transactions.md): a repeatable block "sees each source's tables in one state", and "a read of a source's tables also
   gives 40001 if an earlier one's answer has changed". docs/guides/changing-views.md: an open transaction that uses what was dropped gets 40001.
@@ -25,7 +25,7 @@ admin.execute("INSERT INTO a.t VALUES (1, 1)")
 
 
 def around(query, migration):
-    block.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    block.execute("BEGIN ISOLATION LEVEL SERIALIZABLE")
     for key in range(0 if os.environ.get("CONTROL") else 10):
         block.execute(f"SELECT v FROM a.other WHERE id = {key}")
     before = attempt(block, query)

@@ -26,7 +26,7 @@ for source in "ab":
 
 
 def values_around_an_update(first, *later):
-    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    reader.execute("BEGIN ISOLATION LEVEL SERIALIZABLE")
     answers = [attempt(reader, first.format(1))]
     writer.execute("UPDATE a.t SET v = v + 1 WHERE id = 1")
     answers += [attempt(reader, (first if CONTROL else query).format(1)) for query in later]

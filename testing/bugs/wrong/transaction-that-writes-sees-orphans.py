@@ -58,7 +58,7 @@ ALERT = f"INSERT INTO shipments.alerts {ORPHANS} RETURNING id"
 REPEATABLE = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM total"
 found = {
     "1": count(REPEATABLE, ship, ALERT, "COMMIT"),
-    "1 without a write": count(REPEATABLE, ship, ORPHANS, "COMMIT"),
+    "1 without a write": count(REPEATABLE.replace("REPEATABLE READ", "SERIALIZABLE"), ship, ORPHANS, "COMMIT"),
     "1 under a plain BEGIN": count("BEGIN; SELECT * FROM total", ship, ALERT, "COMMIT"),
 }
 threading.Thread(target=keep_shipping, daemon=True).start()

@@ -47,6 +47,9 @@ public final class SerialReads {
 
     private final Set<Long> watched = new HashSet<>();
 
+    /** What it has read that has no moment, if anything. */
+    private @Nullable String stream;
+
     /** The source that the transaction has set out to write to, even if that was rolled back to a savepoint. */
     private @Nullable String written;
 
@@ -73,9 +76,20 @@ public final class SerialReads {
         return written == null ? Futures.done() : watch(job, written);
     }
 
+    /** Call it before a read that follows a log as far as that has come, which no commit can check. */
+    public void addStream(String name) {
+        if (written != null) {
+            throw refusalOfStream(name);
+        }
+        stream = name;
+    }
+
     /** Call it before each write. Only the first can have anything to send, so writes may be queued. */
     public CompletableFuture<Done> beforeWrite(Job job, String source) {
         requireOnly(source, sources);
+        if (stream != null) {
+            throw refusalOfStream(stream);
+        }
         sources.add(source);
         written = source;
         return watch(job, source);
@@ -127,6 +141,10 @@ public final class SerialReads {
                         message,
                         "REPEATABLE READ allows it, and doesn't check that read at the commit.")
                 .toException();
+    }
+
+    private static SqlException refusalOfStream(String name) {
+        return refusal("a SERIALIZABLE transaction that writes can't also read " + name);
     }
 
     private static void requireOnly(String written, Collection<String> used) {

@@ -248,6 +248,7 @@ final class Reads {
                     "materialized view \"" + statement.view().name()
                             + "\" can be subscribed to once the transaction that creates it has committed");
         }
+        session.transactions.current().noteStream("a subscription");
         Frontier atLeast = session.cluster.atLeast(
                 planned.prepared().lookups().premises(), session.cluster.minFrontier(session.settings));
         Duration progress = session.settings.progressInterval();

@@ -83,6 +83,9 @@ final class ChangeLog {
                         .noneMatch(table -> table.source().equals(source) && user.mayRead(catalog, table.id()))) {
             throw User.denied("for the changes of source " + source);
         }
+        if (caller.session() != null) {
+            caller.transaction().get().noteStream("freshet.changes");
+        }
         CompletableFuture<?> reached = cluster.checkHistories(job, caller.settings(), () -> List.of(source))
                 .thenCompose(_ -> cluster.reach(job, source, cluster.minFrontier(caller.settings())))
                 .thenCompose(_ -> cluster.jointCommits()

@@ -359,6 +359,11 @@ public final class Transaction implements ReadScope {
         return isSerializable() && (mayUsePrimaries() || sources.target() != null) ? beginSerialReads() : null;
     }
 
+    /** See {@link SerialReads#addStream}. */
+    public void noteStream(String name) {
+        Optional.ofNullable(serialReads()).ifPresent(serial -> serial.addStream(name));
+    }
+
     /** A statement that stands alone gets a moment too, so that a later try can hold its views' tables still from before that. */
     private SerialReads beginSerialReads() {
         if (snapshot == null) {

@@ -101,9 +101,13 @@ class SerializableSimulationTest {
                 NOTE + "; TABLE b.far",
                 NOTE + "; TABLE distant",
                 "INSERT INTO a.notes TABLE distant",
-                "SAVEPOINT s; DELETE FROM b.far; ROLLBACK TO s; " + NOTE
+                "SAVEPOINT s; DELETE FROM b.far; ROLLBACK TO s; " + NOTE,
+                "DECLARE c CURSOR FOR SUBSCRIBE taken; FETCH 1 FROM c; " + NOTE,
+                NOTE + "; DECLARE c CURSOR FOR SUBSCRIBE taken",
+                "SELECT count(*) FROM freshet.changes('a', 0, 99); " + NOTE,
+                "INSERT INTO a.notes SELECT count(*) FROM freshet.changes('a', 0, 99)"
             })
-    void aWriterMayNotUseAnotherSource(String statements) {
+    void aWriterMayNotUseAnotherSourceOrAStream(String statements) {
         assertThat(client.run(BEGIN + statements).state()).isEqualTo("0A000");
         succeed(client, "ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; " + statements + "; COMMIT");
     }
