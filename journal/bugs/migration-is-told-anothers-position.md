@@ -12,4 +12,5 @@ Script: `wrong/migration-is-told-anothers-position`. Suspected by a model testin
 
 **Later.** The primary answered for the table's last migration, so one that the next had overtaken still got the head: 7 of 240 did, with four sessions (`wrong/migration-beside-another-is-told-anothers-position`). The news now names the asker's own.
 
-**Left.** If the primary changes between the landing and that answer, the position is still the head. It is never too early, so `freshet.min_frontier` works with it.
+A new primary knew of no landing, so a failover before the answer gave the head too. The landing's entry now names its transaction, and every voter keeps the last 1,024, in its checkpoints too.
+A receipt would have needed no new field, but each migration would have taken the place of one of the 16,384 writers that a source remembers.

@@ -125,7 +125,7 @@ public sealed interface Operation {
     /**
      * Announces a revision of a table that the catalog already has. Statements bound to earlier ones go on working, unless
      * they use a column that it has dropped, or insert rows without one that it requires. Its count is the position at which
-     * this primary has landed the rows of a joint transaction, or 0.
+     * the rows of a joint transaction have landed, or 0.
      *
      * @param joint that transaction's number, from cluster version 7 on. Null stands for the table's last
      */

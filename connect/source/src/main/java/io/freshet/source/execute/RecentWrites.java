@@ -3,8 +3,8 @@ package io.freshet.source.execute;
 import io.freshet.core.Hashing;
 import io.freshet.core.storage.Slice;
 import io.freshet.source.state.ColumnIndex;
+import io.freshet.source.state.Landings;
 import io.freshet.source.state.Table;
-import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +16,8 @@ public final class RecentWrites {
     private static final int SIZE = 1 << 15;
     private static final int TABLE_SLOTS = 1 << 14;
     private static final int PRIMARY_KEY = -1;
-    private static final int MOST_LANDINGS = 1024;
 
-    private final Long2LongLinkedOpenHashMap landings = new Long2LongLinkedOpenHashMap();
+    private final Landings landings = new Landings();
     private final long[] positions = new long[SIZE];
 
     /** Whole tables have slots of their own, or every busy table's keys would soon make a quiet one look changed. */
@@ -58,17 +57,9 @@ public final class RecentWrites {
         ofTables[slotOfWhole(tableId)] = position;
     }
 
-    /** Notes where a joint transaction's held rows have landed. */
-    public void recordLanding(long joint, long position) {
-        landings.put(joint, position);
-        if (landings.size() > MOST_LANDINGS) {
-            landings.removeFirstLong();
-        }
-    }
-
-    /** Exactly that position, or 0 if it is not known. */
-    long ofLanding(long joint) {
-        return landings.get(joint);
+    /** With those that are only proposed. */
+    public Landings landings() {
+        return landings;
     }
 
     long ofKey(Table table, Slice key) {

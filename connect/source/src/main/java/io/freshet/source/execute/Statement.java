@@ -180,7 +180,8 @@ public final class Statement {
     private static Execution alter(Execution.Inputs inputs, WriterProtocol.AlterTemplate alter) {
         long joint =
                 Objects.requireNonNullElse(alter.joint(), alter.table().notes().joint());
-        inputs.output().addCount(inputs.work().context().recentWrites().ofLanding(joint));
+        inputs.output()
+                .addCount(inputs.work().context().recentWrites().landings().positionOf(joint));
         return _ -> true;
     }
 

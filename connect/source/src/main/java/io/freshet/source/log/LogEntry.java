@@ -1,6 +1,7 @@
 package io.freshet.source.log;
 
 import io.freshet.consensus.write.TransactionId;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.KeyEncoder;
@@ -17,13 +18,16 @@ public sealed interface LogEntry {
      * @param ends where each transaction's changes end
      * @param changes in the format of {@link Changes}; a transaction changes a key once, unless it empties the table
      * @param completes if given, the entry has only a joint transaction's held rows, and its others are at this position
+     * @param joint if given, the entry has only the held rows of the joint transaction of this number
      */
     @Tag(1)
     record Commits(
             int[] ends,
             byte[] changes,
             List<Receipt> receipts,
-            @Nullable Long completes) implements LogEntry {}
+            @Nullable Long completes,
+            @Since(7) @Nullable Long joint)
+            implements LogEntry {}
 
     /**
      * Part of a big transaction, which has no effect until its {@link Seal}. There is one such transaction at a time,
@@ -132,7 +136,8 @@ public sealed interface LogEntry {
     /** The entry as replicas need it. */
     default LogEntry withoutReceipts() {
         return switch (this) {
-            case Commits commits -> new Commits(commits.ends(), commits.changes(), List.of(), commits.completes());
+            case Commits commits ->
+                new Commits(commits.ends(), commits.changes(), List.of(), commits.completes(), null);
             case Seal seal -> new Seal(seal.firstPiece(), List.of());
             case Piece _,
                     Discard _,

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class EntryFilter {
     private static final int LONG_ROW_BYTES = 200;
     private static final int MOST_REUSED_BYTES = 128 << 10;
-    private static final LogEntry NOTHING = new LogEntry.Commits(new int[0], new byte[0], List.of(), null);
+    private static final LogEntry NOTHING = new LogEntry.Commits(new int[0], new byte[0], List.of(), null, null);
 
     private final KeyRange range;
     private final Long2ObjectMap<BitSet> columns = new Long2ObjectLinkedOpenHashMap<>();
@@ -46,7 +46,7 @@ final class EntryFilter {
         LogEntry entry = switch (whole.entry()) {
             case LogEntry.Commits commits -> {
                 int[] ends = commits.ends().clone();
-                yield new LogEntry.Commits(ends, cut(commits.changes(), ends), List.of(), null);
+                yield new LogEntry.Commits(ends, cut(commits.changes(), ends), List.of(), null, null);
             }
             case LogEntry.SparseCommits commits -> {
                 int[] ends = commits.ends().clone();

@@ -27,6 +27,7 @@ public final class Database implements MapOwner {
     final Long2ObjectLinkedOpenHashMap<Overlay> staged = new Long2ObjectLinkedOpenHashMap<>();
 
     private final Receipts receipts = new Receipts();
+    private final Landings landings = new Landings();
     private final Use use;
     private LogPoint point;
     /** The sequence number of the first staged piece, or 0 if there is none. */
@@ -119,6 +120,10 @@ public final class Database implements MapOwner {
                 .anyMatch(table -> table != null && table.copiedAt() == Upstream.COPYING);
     }
 
+    public Landings landings() {
+        return landings;
+    }
+
     /** Whether the log has defined this table. */
     public boolean defines(long tableId) {
         Table table = tables.get(tableId);
@@ -141,7 +146,12 @@ public final class Database implements MapOwner {
     public void applyOwn(CommittedEntry next) {
         Check.that(next.follows(point), "%s does not follow %s", next.point(), point);
         switch (next.entry()) {
-            case LogEntry.Commits commits -> issue(commits.receipts());
+            case LogEntry.Commits commits -> {
+                issue(commits.receipts());
+                if (commits.joint() != null) {
+                    landings.add(commits.joint(), next.point().head());
+                }
+            }
             case LogEntry.Piece piece -> stage(piece, next.point().sequence());
             case LogEntry.Seal seal -> {
                 publishStaged(seal.firstPiece());

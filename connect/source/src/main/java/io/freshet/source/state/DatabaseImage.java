@@ -51,6 +51,7 @@ public final class DatabaseImage implements Checkpoint {
             add(new ImagePiece.Staged(tableId), overlay.entries);
         });
         add(new ImagePiece.Archived(), database.archive.entries);
+        List<Landings.Landing> landings = database.landings().all();
         first.add(new ImagePiece.Header(
                 ImagePiece.VERSION,
                 point,
@@ -60,7 +61,8 @@ public final class DatabaseImage implements Checkpoint {
                 database.receipts().all(),
                 database.receipts().fates().image(),
                 database.doubt(),
-                database.hasUncheckedCommits()));
+                database.hasUncheckedCommits(),
+                landings.isEmpty() ? null : landings));
     }
 
     /** Adds the entries that led up to it, so that a voter which starts from it can still feed a replica that lacks them. */

@@ -111,6 +111,9 @@ public final class DatabaseLoader implements MapOwner {
         database.hasUncheckedCommits = Boolean.TRUE.equals(saved.hasUncheckedCommits());
         if (use == Database.Use.VOTER) {
             database.receipts().load(saved.receipts(), saved.fates());
+            if (saved.landings() != null) {
+                saved.landings().forEach(each -> database.landings().add(each.joint(), each.position()));
+            }
         }
         saved.tables().forEach(table -> restore(database.table(table.id()), table));
         database.archive = new Archive(map(new ImagePiece.Archived()));

@@ -2,6 +2,7 @@ package io.freshet.source.state;
 
 import io.freshet.consensus.write.Fates;
 import io.freshet.core.codec.Codec;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.TableDef;
 import io.freshet.source.log.Doubt;
@@ -32,7 +33,8 @@ sealed interface ImagePiece {
             List<Receipts.Issued> receipts,
             Fates.@Nullable Image fates,
             @Nullable Doubt doubt,
-            @Nullable Boolean hasUncheckedCommits)
+            @Nullable Boolean hasUncheckedCommits,
+            @Since(7) @Nullable List<Landings.Landing> landings)
             implements ImagePiece {}
 
     /** Some of the entries that led up to the image, and the point before the first of them all. */

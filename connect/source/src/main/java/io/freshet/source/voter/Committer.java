@@ -234,12 +234,10 @@ final class Committer {
         }
         Changes.of(landing.toBytes()).forEach(this::write);
         // New tables whose changes cancel each other have taken no position.
-        if (completed == null || completed > proposer.head()) {
-            proposer.append(landing, null);
-        } else {
-            proposer.appendRest(landing, completed);
-        }
-        context.recentWrites().recordLanding(holding.getFirst().joint(), proposer.head());
+        boolean isAll = completed == null || completed > proposer.head();
+        long joint = holding.getFirst().joint();
+        proposer.appendHeld(landing, joint, isAll ? null : completed);
+        context.recentWrites().landings().add(joint, proposer.head());
         proposer.whenAcknowledged(() -> {});
     }
 

@@ -1,6 +1,7 @@
 package io.freshet.source.voter;
 
 import io.freshet.consensus.ReplicatedGroup;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.Heap;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.runtime.Env;
@@ -43,6 +44,7 @@ final class Proposer {
     private final Deque<byte[]> uncommitted = new ArrayDeque<>();
 
     private @Nullable Long completes;
+    private @Nullable Long lands;
     private long receiptBytes;
     private long head;
     private long round = 1;
@@ -93,9 +95,10 @@ final class Proposer {
         return head;
     }
 
-    /** Appends held rows, as an entry of their own that names the position of their transaction's other rows. */
-    void appendRest(RowBuilder held, long completed) {
+    /** Appends held rows, as an entry of their own that names their transaction, and the position of its other rows if it has any. */
+    void appendHeld(RowBuilder held, long joint, @Nullable Long completed) {
         flush();
+        lands = ClusterVersion.spoken() >= 7 ? joint : null;
         completes = completed;
         append(held, null);
         flush();
@@ -213,8 +216,9 @@ final class Proposer {
         }
         long flushedNanos = env.nanoTime();
         LogEntry.Commits batch =
-                new LogEntry.Commits(ends.toIntArray(), changes.toBytes(), List.copyOf(receipts), completes);
+                new LogEntry.Commits(ends.toIntArray(), changes.toBytes(), List.copyOf(receipts), completes, lands);
         completes = null;
+        lands = null;
         changes.clear();
         ends.clear();
         receipts.clear();

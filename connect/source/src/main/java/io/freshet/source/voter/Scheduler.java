@@ -81,6 +81,7 @@ final class Scheduler {
             Continuity continuity,
             TimeSlice slice) {
         RecentWrites recentWrites = new RecentWrites(database.point().head());
+        recentWrites.landings().addAll(database.landings());
         IndexAdvisor advisor = new IndexAdvisor(index -> {
             // Earlier changes were not recorded under the values of this column.
             recentWrites.recordAllValues(proposer.head());

@@ -463,7 +463,7 @@ public final class Definitions {
                 .thenApply(told -> told.map(position -> isOwn ? position : 0));
     }
 
-    /** After the commit of a joint transaction, gives the position of its rows. If a failover has lost that, it gives a later one. */
+    /** After the commit of a joint transaction, gives the position of its rows. If the source no longer knows that, it gives a later one. */
     CompletableFuture<Long> land(Job job, String source) {
         return Futures.attempt(() -> job.await(landed))
                 .thenApply(told ->

@@ -230,8 +230,9 @@ class MigrationRecordsSimulationTest {
                 });
     }
 
-    @Test
-    void aMigrationIsToldItsOwnPositionThoughTheNextHasCommittedByThen() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMigrationIsToldItsOwnPositionThoughTheNextHasCommittedByThen(boolean losesPrimary) {
         start(1);
         succeed(one, "BEGIN; " + migration(1));
         SourceWriter source = gateways.named("gateway-1").cluster().writer("a");
@@ -242,6 +243,10 @@ class MigrationRecordsSimulationTest {
         sim.runUntil(() -> gateways.catalog().version() > version);
         sim.node("gateway-1").pause();
         succeed(two, migration(2));
+        if (losesPrimary) {
+            VOTERS.forEach(voter -> sim.node(voter).restart());
+            sim.runFor(ofSeconds(1));
+        }
         sim.node("gateway-1").resume();
         sim.runUntil(() -> !answers.isEmpty());
 
