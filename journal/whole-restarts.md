@@ -23,11 +23,18 @@ cover it. The first era is 0 and has no label, so a cluster that never restarted
 - **Ids rise by a random step** below 2^26. A plain random id could fall, and clients compare frontiers entry by entry. Wall-clock microseconds would cost 16 digits on every line, in place of 8.
 - **A gateway's saved catalog may lack the era.** The change also raises the names' version, which every later moment carries, so no gateway shows one before it has the era. A subscription checks its
   frontier again whenever the catalog changes before its first line.
-- **The last 32 eras with a commit are kept.** An older frontier is refused once.
+- **The last 32 eras are kept.** An older frontier is refused once.
 
 `PutBackSimulationTest` restarts, copies and puts back at random, and resumes from every frontier that was ever shown: each must give the view's rows, and only an erased one may be refused.
 
-**Not caught:** a view that was defined anew in the erased history, when none of its sources had a commit there. Its frontier is then one that both histories have. `freshet.min_frontier` takes no label,
-since `freshet.last_commit` has none.
+**The first version missed definitions.** A view that was defined anew in the erased history, while its sources were quiet, had a frontier that both histories have. We listed that as a corner,
+and a second reader showed it on real processes within minutes. Labelling by the era of the definition would have refused every subscriber after an upgrade, which replaces all views, and would have missed a copy
+of a running cluster, whose erased part is in the same era. Three rules close it:
+
+- A view's label is at least the era in which it was *created*.
+- The frontier at which a name got a new meaning has its label raised by one. The catalog knew those of replacements and swaps. That of a drop and a new `CREATE` was only in the store, which the simulation showed.
+- An era's heads include the time.
+
+`freshet.min_frontier` takes no label, since `freshet.last_commit` has none.
 
 **What it broke.** Both of our own clients took every entry for a source. The benchmark's `kill-all` never saw its subscribers resume, though the tests of restarts all passed. So the changelog has a step for such programs.

@@ -141,24 +141,26 @@ public record CatalogDelta(long version, List<CatalogEntry.Key> removed, List<Pu
                         .toList());
     }
 
-    /** This delta, with each source that it drops at the position that it has turned out to have. */
-    public CatalogDelta droppingAt(Frontier heads) {
+    /** This delta, with each source that it drops and each view that it makes again at the positions that they have turned out to have. */
+    public CatalogDelta reaching(Frontier heads) {
         return new CatalogDelta(
                 version,
                 removed,
                 puts.stream()
-                        .map(put -> put
-                                                instanceof
-                                                Written(
-                                                        int place,
-                                                        Property.FormerSource(String name, long in, long last))
-                                        && in == version
-                                        && heads.has(name)
-                                ? new Written(
-                                        place,
-                                        new Property.FormerSource(name, in, Math.max(last, heads.position(name))))
+                        .map(put -> put instanceof Written(int place, CatalogEntry entry)
+                                ? new Written(place, reaching(entry, heads))
                                 : put)
                         .toList());
+    }
+
+    private CatalogEntry reaching(CatalogEntry entry, Frontier heads) {
+        return switch (entry) {
+            case Property.FormerSource(String name, long in, long last)
+            when in == version && heads.has(name) ->
+                new Property.FormerSource(name, in, Math.max(last, heads.position(name)));
+            case Property.MadeAgain made when made.heads() == null -> new Property.MadeAgain(made.object(), heads);
+            default -> entry;
+        };
     }
 
     /** The entries that it holds in full. */

@@ -329,6 +329,10 @@ final class CatalogEdit {
                         || next.sourcesOf(plan).equals(view.sources()));
         ViewDef bound = isAsBound ? view : view.withPlan(view.id(), plan, next.sourcesOf(plan));
         next.views.put(bound.reading(next.views::require));
+        long era = Property.Eras.of(next).current();
+        if (era != 0) {
+            next.set(new Property.MadeIn(view.relation(), era));
+        }
     }
 
     /** Call it just before a new view has its name. One that adopts a kept view starts with no more than the definition, like any other. */

@@ -80,6 +80,12 @@ public sealed interface CatalogEntry
         @Tag(70)
         @Since(7)
         ERAS,
+        @Tag(71)
+        @Since(7)
+        MADE_IN,
+        @Tag(72)
+        @Since(7)
+        MADE_AGAIN,
         @Tag(33)
         CONTESTED,
         @Tag(40)

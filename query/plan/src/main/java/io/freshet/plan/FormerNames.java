@@ -1,5 +1,6 @@
 package io.freshet.plan;
 
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.Hashing;
 import java.nio.charset.StandardCharsets;
@@ -45,6 +46,9 @@ final class FormerNames {
             divide(view);
         } else if (isMadeAgain) {
             catalog.set(new Property.Passing(view, catalog.version()));
+            if (ClusterVersion.spoken() >= 7) {
+                catalog.set(new Property.MadeAgain(view, null));
+            }
         }
     }
 

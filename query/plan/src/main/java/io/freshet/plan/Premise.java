@@ -44,7 +44,7 @@ public sealed interface Premise extends CatalogChange
 
     /** Where that came to stand for other rows than its name had before, if it has. */
     default Optional<Property.Naming> namingIn(Catalog catalog) {
-        return found().map(object -> (Property.Naming) catalog.property(CatalogEntry.Kind.NAMING, object, ""));
+        return found().flatMap(object -> Property.Naming.of(object, catalog));
     }
 
     /** See {@link Property.Passing}. */

@@ -113,6 +113,10 @@ public sealed interface Property extends CatalogEntry {
             @Nullable Frontier heads,
             @Nullable Frontier floor,
             @Nullable Frontier inherited) implements Property {
+        public static Optional<Naming> of(long object, Catalog catalog) {
+            return Optional.ofNullable((Naming) catalog.property(Kind.NAMING, object, ""));
+        }
+
         /**
          * What the view must have reached to be shown, so that its name's frontier goes back on no source. Its own latest moment stands
          * still while one of its sources is away, so that will do only if the name's earlier view stood still too.
@@ -224,7 +228,7 @@ public sealed interface Property extends CatalogEntry {
         private static final Eras FIRST = new Eras(List.of(), 0);
         private static final int KEPT = 32;
 
-        /** One that has ended, with the furthest position of each source. */
+        /** One that has ended, with the furthest position of each source and of the time. */
         public record Era(long id, Frontier reached) {}
 
         public static Eras of(Catalog catalog) {
@@ -233,24 +237,18 @@ public sealed interface Property extends CatalogEntry {
 
         /** The era in which the sources came to this frontier, or the oldest that is kept. */
         public long idAt(Frontier frontier) {
-            if (ended.isEmpty()) {
-                return current;
-            }
-            Frontier positions = frontier.withoutTime();
+
             for (Era era : ended) {
-                if (era.reached.hasAll(positions.sources()) && era.reached.covers(positions)) {
+                if (era.reached.hasAll(frontier.sources()) && era.reached.covers(frontier)) {
                     return era.id;
                 }
             }
             return current;
         }
 
-        /** An era without a commit is not kept, so restarts in a row push out no other. */
         public Eras endedAt(Frontier reached, long step) {
             List<Era> all = new ArrayList<>(ended);
-            if (all.isEmpty() || !all.getLast().reached.equals(reached)) {
-                all.add(new Era(current, reached));
-            }
+            all.add(new Era(current, reached));
             return new Eras(List.copyOf(all.subList(Math.max(0, all.size() - KEPT), all.size())), current + step);
         }
 
@@ -262,6 +260,38 @@ public sealed interface Property extends CatalogEntry {
         @Override
         public Key key() {
             return new Key(Kind.ERAS, 0);
+        }
+    }
+
+    /**
+     * A materialized view that has the name of one that was dropped.
+     *
+     * @param heads where the sources stood then. The log fills it in.
+     */
+    @Tag(142)
+    @Since(7)
+    record MadeAgain(long object, @Nullable Frontier heads) implements Property {
+        public static Optional<MadeAgain> of(long relation, Catalog catalog) {
+            return Optional.ofNullable((MadeAgain) catalog.property(Kind.MADE_AGAIN, relation, ""));
+        }
+
+        @Override
+        public Key key() {
+            return new Key(Kind.MADE_AGAIN, object);
+        }
+    }
+
+    /** The {@linkplain Eras era} in which a materialized view was made, unless that is the first. */
+    @Tag(141)
+    @Since(7)
+    record MadeIn(long object, long era) implements Property {
+        public static long eraOf(long relation, Catalog catalog) {
+            return catalog.property(Kind.MADE_IN, relation, "") instanceof MadeIn made ? made.era : 0;
+        }
+
+        @Override
+        public Key key() {
+            return new Key(Kind.MADE_IN, object);
         }
     }
 

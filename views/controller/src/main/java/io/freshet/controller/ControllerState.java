@@ -365,7 +365,7 @@ final class ControllerState {
     private Effect changeCatalog(CatalogDelta logged) {
         Catalog before = catalog;
         Catalog unplaced = logged.applyTo(before);
-        CatalogDelta delta = logged.droppingAt(moments.heads()).naming(naming -> {
+        CatalogDelta delta = logged.reaching(moments.heads()).naming(naming -> {
             long object = naming.object();
             Moment floor = moments.latest(unplaced.storedSourcesOf(object));
             return new Property.Naming(

@@ -20,7 +20,7 @@ final class Restarts {
 
     /** A leader calls this before it proposes anything else, so the era ends at the last moment that the folders had. */
     static void note(ReplicatedGroup.Memory memory, ControllerState state, CatalogDesk desk, RandomGenerator random) {
-        Frontier reached = state.moments().heads().withoutTime();
+        Frontier reached = state.moments().heads();
         if (memory.isSure() || state.moments().lastSeq() == 0 || ClusterVersion.spoken() < 7) {
             return;
         }

@@ -8,7 +8,7 @@ import io.freshet.plan.SinkDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import java.time.Duration;
-import java.util.function.UnaryOperator;
+import java.util.function.BiFunction;
 
 /**
  * What the sinks of one gateway work with.
@@ -22,7 +22,7 @@ public record SinkEnv(
         ControllerClient controller,
         Mirror mirror,
         Targets targets,
-        UnaryOperator<Frontier> shown,
+        BiFunction<Frontier, ViewDef, Frontier> shown,
         long pieceBytes) {
     public static final long USUAL_PIECE_BYTES = 4 << 20;
 
@@ -42,7 +42,7 @@ public record SinkEnv(
                 () -> {});
     }
 
-    ViewVersion versionAt(Moment moment) {
-        return new ViewVersion(shown.apply(moment.frontier()), moment.seq());
+    ViewVersion versionAt(Moment moment, ViewDef view) {
+        return new ViewVersion(shown.apply(moment.frontier(), view), moment.seq());
     }
 }

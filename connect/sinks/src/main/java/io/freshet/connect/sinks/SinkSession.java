@@ -121,7 +121,7 @@ final class SinkSession implements ViewIntake.Listener {
         }
         Moment moment = intake.writable();
         if (moment != null && stored != null) {
-            ViewVersion version = env.versionAt(moment);
+            ViewVersion version = env.versionAt(moment, view);
             if (intake.hasChanges()
                     || (now - storedAt >= QUIET_NANOS && !version.frontier().equals(stored.frontier()))) {
                 commit(intake.takeChanges(), version, moment);
@@ -146,7 +146,7 @@ final class SinkSession implements ViewIntake.Listener {
         }
         needsOtherContents = !Check.notNull(intake, "the intake").keysAreUnique();
         if (!needsOtherContents) {
-            load = new SinkLoad(rows, env.versionAt(moment), columns, inherited, env.pieceBytes());
+            load = new SinkLoad(rows, env.versionAt(moment, view), columns, inherited, env.pieceBytes());
             advance();
         }
     }

@@ -87,7 +87,7 @@ final class ViewIntake implements MapOwner {
     /** Starts from an earlier version, whose contents are read only if the caller or the counts need them. */
     void resume(ViewVersion version, boolean needsContents) {
         Moment moment = new Moment(version.moment(), 0, 0, version.frontier().without(Frontier.HISTORY));
-        if (!env.versionAt(moment).equals(version)) {
+        if (!env.versionAt(moment, view).equals(version)) {
             listener.onEnded(new SqlException(SqlState.SNAPSHOT_TOO_OLD, "its version is of another history"));
             return;
         }

@@ -1,53 +1,86 @@
 package io.freshet.gateway.cluster;
 
 import io.freshet.controller.client.ControllerClient;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.Property;
 import io.freshet.plan.Property.Eras;
 import io.freshet.plan.Property.FormerSource;
+import io.freshet.plan.ViewDef;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a cluster that was restored as a new history from its original, in the frontiers that clients see. A built-in source's
- * positions do that by starting in a fresh range. A frontier with no such source gets an entry that names the history.
+ * Labels the frontiers that clients see, where the same positions may stand for other rows in another history. A frontier resumes only
+ * if it would get the same label again. It gets one:
  *
- * <p>So does one at a position that an earlier source of the same name may have had, and one that was reached after a whole restart.
+ * <ul>
+ *   <li>in a restored cluster, unless it has a built-in source, whose positions start in a fresh range;
+ *   <li>at a position that an earlier source of the same name may have had;
+ *   <li>if it was reached, or its view was made, after a whole restart;
+ *   <li>if its view's name got a new meaning just there, which a copy from before lacks.
+ * </ul>
  *
  * @param base where the built-in sources' positions start, or 0 if the cluster was never restored
  */
-public record History(
-        long base,
-        List<String> builtInSources,
-        Function<String, Optional<FormerSource>> formerSources,
-        Supplier<Eras> eras) {
+public record History(long base, List<String> builtInSources, Supplier<Catalog> catalogs) {
     public static History of(ClusterConfig config, ControllerClient controller) {
-        return new History(
-                config.get(ClusterSetting.HISTORY_BASE),
-                config.sources(),
-                name -> FormerSource.named(name, controller.catalog()),
-                () -> Eras.of(controller.catalog()));
+        return new History(config.get(ClusterSetting.HISTORY_BASE), config.sources(), controller::catalog);
     }
 
-    /** The frontier as clients get it. */
-    public Frontier shown(Frontier frontier) {
+    /** A view's frontier as clients get it. */
+    public Frontier shown(Frontier frontier, ViewDef view) {
+        return shown(frontier, List.of(view));
+    }
+
+    /** The same, for a statement that read these views. */
+    public Frontier shown(Frontier frontier, Collection<ViewDef> views) {
+        Catalog catalog = catalogs.get();
+        long era = Eras.of(catalog).idAt(frontier);
+        boolean isRedefined = false;
+        for (ViewDef view : views) {
+            era = Math.max(era, Property.MadeIn.eraOf(view.relation(), catalog));
+            isRedefined |= ClusterVersion.spoken() >= 7 && wasRedefinedAt(frontier, view.relation(), catalog);
+        }
+        long distinction = lastDropAt(frontier, catalog) + era + (isRedefined ? 1 : 0);
+        return distinction == 0 && (base == 0 || builtInSources.stream().anyMatch(frontier::has))
+                ? frontier
+                : frontier.join(Frontier.of(Frontier.HISTORY, base + distinction));
+    }
+
+    private static long lastDropAt(Frontier frontier, Catalog catalog) {
         long droppedIn = 0;
         for (String source : frontier.sources()) {
-            FormerSource former = formerSources.apply(source).orElse(null);
+            FormerSource former = FormerSource.named(source, catalog).orElse(null);
             if (former != null && frontier.position(source) <= former.last()) {
                 droppedIn = Math.max(droppedIn, former.droppedIn());
             }
         }
-        long distinction = droppedIn + eras.get().idAt(frontier);
-        return distinction == 0 && (base == 0 || builtInSources.stream().anyMatch(frontier::has))
-                ? frontier
-                : frontier.join(Frontier.of(Frontier.HISTORY, base + distinction));
+        return droppedIn;
+    }
+
+    /** A later switch or renaming takes this label away again, but the frontiers that had it could not be resumed anyway. */
+    private static boolean wasRedefinedAt(Frontier frontier, long relation, Catalog catalog) {
+        ViewDef.Switch since = catalog.viewOfRelation(relation)
+                .filter(view -> view.sources().equals(frontier.sources()))
+                .map(ViewDef::since)
+                .orElse(null);
+        return (since != null && frontier.covers(since.frontier()) && since.mayHaveEarlierRows(frontier))
+                || isWithin(frontier, Property.Naming.of(relation, catalog).map(Property.Naming::heads))
+                || isWithin(frontier, Property.MadeAgain.of(relation, catalog).map(Property.MadeAgain::heads));
+    }
+
+    private static boolean isWithin(Frontier frontier, Optional<Frontier> heads) {
+        return heads.filter(each -> each.hasAll(frontier.sources()) && each.covers(frontier))
+                .isPresent();
     }
 
     /**
@@ -55,16 +88,16 @@ public record History(
      *
      * @throws SqlException 72000 if another history showed it
      */
-    public @Nullable Frontier resumed(@Nullable Frontier after) {
+    public @Nullable Frontier resumed(@Nullable Frontier after, ViewDef view) {
         if (after == null) {
             return null;
         }
         Frontier positions = after.without(Frontier.HISTORY);
-        if (!shown(positions).equals(after)) {
+        if (!shown(positions, view).equals(after)) {
             throw new SqlException(
                     SqlState.SNAPSHOT_TOO_OLD,
                     "cannot resume after \"" + after
-                            + "\": it is from before the cluster was restored or put back, or a source was made again, or from another copy of the cluster");
+                            + "\": since then the cluster was restored or put back, or the view or a source was made again");
         }
         return positions;
     }

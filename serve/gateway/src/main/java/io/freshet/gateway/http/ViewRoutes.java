@@ -108,7 +108,8 @@ final class ViewRoutes {
     private StringBuilder describe(Contents contents, User user) {
         Moment moment = contents.rows.moment();
         StringBuilder text = Json.open(
-                contents.terms.viewpoint().shown(cluster.history().shown(moment.frontier())), new StringBuilder());
+                contents.terms.viewpoint().shown(cluster.history().shown(moment.frontier(), contents.view)),
+                new StringBuilder());
         text.append(",\"lag_ms\":").append(cluster.controller().lagMillis(moment));
         Lag.ifStalled(cluster, user, contents.view, moment)
                 .ifPresent(lag -> JsonText.appendString(lag.waitingFor(), text.append(",\"waiting_for\":")));
@@ -123,7 +124,7 @@ final class ViewRoutes {
                             SubscriptionRequest subscription = new SubscriptionRequest(
                                     request.view(),
                                     request.filter(),
-                                    request.terms().resumed(request.after(), cluster),
+                                    request.terms().resumed(request.after(), request.view(), cluster),
                                     cluster.atLeast(
                                             request.terms().premises(), cluster.minFrontier(request.settings())),
                                     request.settings().progressInterval());

@@ -118,7 +118,9 @@ final class Reads {
                                 Setting.FRONTIER,
                                 session.cluster
                                         .history()
-                                        .shown(moment.frontier())
+                                        .shown(
+                                                moment.frontier(),
+                                                planned.query().views())
                                         .toString());
                         session.settings.record(
                                 Setting.LAG_MS,
@@ -264,7 +266,7 @@ final class Reads {
                             new SubscriptionRequest(
                                     statement.view(),
                                     Constants.fixViewFilter(statement.filter(), bindings),
-                                    terms.resumed(after, session.cluster),
+                                    terms.resumed(after, statement.view(), session.cluster),
                                     atLeast,
                                     progress));
                 })

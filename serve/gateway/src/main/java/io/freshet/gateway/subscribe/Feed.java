@@ -150,7 +150,7 @@ public final class Feed implements AutoCloseable {
 
     /** The update's frontier as the client gets it. Any thread may ask. */
     public Frontier frontierOf(Update update) {
-        return terms.viewpoint().shown(cluster.history().shown(update.moment().frontier()));
+        return terms.viewpoint().shown(cluster.history().shown(update.moment().frontier(), view));
     }
 
     /** Tells a format of this feed from the same one of feeds that write other frontiers. */
@@ -326,7 +326,7 @@ public final class Feed implements AutoCloseable {
             permission.accept(catalog);
             if (after != null && delivered == null) {
                 // The catalog that let it resume may have been from before a restart.
-                var _ = cluster.history().resumed(after.without(Frontier.VIEWPOINT));
+                var _ = cluster.history().resumed(after.without(Frontier.VIEWPOINT), view);
             }
             allowedAtVersion = catalog.version();
             if (isSuspended) {

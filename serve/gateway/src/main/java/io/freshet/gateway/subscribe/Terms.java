@@ -131,8 +131,8 @@ public record Terms(
      *
      * @throws SqlException 72000 if the client may have other rows there than these terms give
      */
-    public @Nullable Frontier resumed(@Nullable Frontier shown, Cluster cluster) {
-        Frontier after = cluster.history().resumed(viewpoint.resumed(shown));
+    public @Nullable Frontier resumed(@Nullable Frontier shown, ViewDef view, Cluster cluster) {
+        Frontier after = cluster.history().resumed(viewpoint.resumed(shown), view);
         Catalog catalog = cluster.catalog();
         for (Premise premise : premises) {
             if (after != null

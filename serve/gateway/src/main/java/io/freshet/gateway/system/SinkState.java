@@ -94,7 +94,9 @@ public record SinkState(
                 Confidential.mark(sink.destination()),
                 sink.isStopped(),
                 status == null ? null : status.holder(),
-                shown == null ? null : cluster.history().shown(shown.frontier()).toString(),
+                shown == null
+                        ? null
+                        : cluster.history().shown(shown.frontier(), view).toString(),
                 shown == null ? null : cluster.controller().lagMillis(shown),
                 sink.isStopped() ? "ALTER SINK ... START, because it is stopped" : waitingFor(cluster, view, status));
     }

@@ -94,7 +94,7 @@ public record ViewState(
                 view,
                 published == null
                         ? null
-                        : cluster.history().shown(published.frontier()).toString(),
+                        : cluster.history().shown(published.frontier(), view).toString(),
                 published == null ? null : cluster.controller().lagMillis(published),
                 stall == null && failing ? FAILING : stall,
                 failing,

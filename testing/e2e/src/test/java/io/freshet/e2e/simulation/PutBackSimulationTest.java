@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A whole cluster is restarted, copied and put back. Each frontier that it ever showed resumes with the view's rows, unless it was erased. */
@@ -35,13 +36,7 @@ class PutBackSimulationTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void onlyAnErasedFrontierIsRefused(long seed) {
-        Scenario scenario = new Scenario(seed);
-        scenario.loaded = false;
-        sim = scenario.sim;
-        gateways = new SqlGateways(scenario);
-        gateways.run("CREATE TABLE a.item (n int PRIMARY KEY)");
-        gateways.run("CREATE MATERIALIZED VIEW items AS TABLE a.item");
-        commit(0);
+        start(seed);
 
         Map<String, SimDisk.Copy> disks = copyDisks();
         Set<String> saved = Set.copyOf(committed);
@@ -61,6 +56,39 @@ class PutBackSimulationTest {
             }
             copies.forEach(this::checkResumption);
         }
+    }
+
+    /** No source has a commit after the copy, so only the definition tells the two histories apart. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            items | CREATE OR REPLACE MATERIALIZED VIEW items AS SELECT n + 1 AS n FROM a.item                   | SELECT 1
+            items | DROP MATERIALIZED VIEW items; CREATE MATERIALIZED VIEW items AS SELECT n + 1 AS n FROM a.item | SELECT 1
+            other | CREATE MATERIALIZED VIEW other AS SELECT n + 1 AS n FROM a.item                              | CREATE MATERIALIZED VIEW other AS TABLE a.item
+            """)
+    void anErasedDefinitionIsNotResumed(String view, String erased, String later) {
+        start(1);
+        Map<String, SimDisk.Copy> disks = copyDisks();
+        gateways.run(erased);
+        SqlClient client = connect();
+        client.run("DECLARE c CURSOR FOR SUBSCRIBE " + view + "; FETCH 100 FROM c");
+        assertThat(client.rows.getFirst()).endsWith("1", "1");
+        String frontier = client.rows.getFirst().getFirst();
+
+        restartAll(disks);
+        gateways.run(later);
+        gateways.run("TABLE " + view);
+        String resume = "DECLARE c CURSOR FOR SUBSCRIBE %s AFTER '%s'; FETCH 100 FROM c".formatted(view, frontier);
+        assertThat(connect().run(resume).state()).isEqualTo("72000");
+    }
+
+    private void start(long seed) {
+        Scenario scenario = new Scenario(seed);
+        scenario.loaded = false;
+        sim = scenario.sim;
+        gateways = new SqlGateways(scenario);
+        gateways.run("CREATE TABLE a.item (n int PRIMARY KEY)");
+        gateways.run("CREATE MATERIALIZED VIEW items AS TABLE a.item");
+        commit(0);
     }
 
     private void commit(int n) {

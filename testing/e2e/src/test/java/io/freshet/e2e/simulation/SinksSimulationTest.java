@@ -216,7 +216,12 @@ class SinksSimulationTest {
             }
         };
         SinkHost.start(new SinkEnv(
-                gateway.env.fork("sinks"), gateway.controller(), gateway.mirror, targets, frontier -> frontier, 1));
+                gateway.env.fork("sinks"),
+                gateway.controller(),
+                gateway.mirror,
+                targets,
+                (frontier, _) -> frontier,
+                1));
     }
 
     /** A sink whose every transaction is compared with a recomputation. */
