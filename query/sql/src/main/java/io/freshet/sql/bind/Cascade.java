@@ -95,7 +95,7 @@ final class Cascade {
             reach(
                     view -> view.plan().readsAny(inputs)
                             || view.words().inlined().anyMatch(inputs::contains)
-                            || mentions.relationsIn(view).anyMatch(inputs::contains),
+                            || mentions.relationIn(view, inputs::contains).isPresent(),
                     input -> inputs.contains(input.relation()));
             catalog.inlined().forEach(each -> {
                 if (each.query().wording().held().anyMatch(inputs::contains)) {

@@ -10,6 +10,7 @@ import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -25,18 +26,19 @@ final class Mentions {
         this.catalog = context.catalog();
     }
 
-    /** The tables and materialized views that a view's text names, even where its plan doesn't scan them. */
-    Stream<Long> relationsIn(ViewDef view) {
-        List<Reference> known = view.meanings();
-        return view.failure() != null
+    /** One of these tables or materialized views that a view's text names, though its plan may not scan it. */
+    Optional<Long> relationIn(ViewDef view, Predicate<Long> wanted) {
+        Stream<Long> known = view.references() == null
                 ? Stream.empty()
-                : Stream.concat(
-                        known.stream().map(Reference::relation),
-                        view.words().mentions().stream()
-                                .filter(mention -> mention.use().isOfRelation()
-                                        && mention.inlined() == null
-                                        && known.stream().noneMatch(input -> input.isCalled(mention.meant())))
-                                .flatMap(mention -> catalog.relationNamed(mention.meant()).stream()));
+                : view.meanings().stream().map(Reference::relation);
+        // Working out a plan's meanings is dear, so it is left for the few views that use such a name.
+        Stream<Long> byName = view.words().mentions().stream()
+                .filter(mention -> mention.use().isOfRelation() && mention.inlined() == null)
+                .flatMap(mention -> catalog.relationNamed(mention.meant()).filter(wanted).stream()
+                        .filter(_ -> view.meanings().stream().noneMatch(input -> input.isCalled(mention.meant()))));
+        return view.failure() != null
+                ? Optional.empty()
+                : Stream.concat(known.filter(wanted), byName).findFirst();
     }
 
     /** The views and functions that name a column. A body that is a string holds on to nothing, as in PostgreSQL. */
@@ -44,7 +46,9 @@ final class Mentions {
         long relation = catalog.relationOf(table);
         return Stream.concat(
                         catalog.views().stream()
-                                .filter(view -> relationsIn(view).anyMatch(id -> id == relation)
+                                .filter(view -> (view.plan().reads(table.id())
+                                                || relationIn(view, id -> id == relation)
+                                                        .isPresent())
                                         && new StoredQuery(view, catalog).names(table, column))
                                 .map(ViewDef::relation),
                         catalog.inlined().stream()
@@ -59,7 +63,7 @@ final class Mentions {
     /** Fails with 2BP01 if a view that stays names a relation that is dropped. */
     void requireNoneOf(Cascade cascade) {
         for (ViewDef view : catalog.views()) {
-            Optional<Long> input = relationsIn(view).filter(cascade::drops).findFirst();
+            Optional<Long> input = relationIn(view, cascade::drops);
             if (input.isPresent() && !cascade.drops(view.relation())) {
                 throw dependedOn(catalog.object(input.get()).orElseThrow().toString(), view.relation());
             }
