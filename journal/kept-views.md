@@ -33,7 +33,7 @@ Before cluster version 7 nothing is kept.
 ## Tests
 
 `MigrationsSimulationTest` sends generated DDL to both systems, with restarts and expiry in between. Its predecessor compared only the views that PostgreSQL had, and added `CASCADE` where a spared view was in the way. This one compares all names,
-and excuses no error. `KeptViewsSimulationTest` covers subscribers, and `ModelBuildsSimulationTest` is unchanged. dbt itself was not run: conda-forge has no `dbt-postgres`.
+and excuses no error. `KeptViewsSimulationTest` covers subscribers, and `ModelBuildsSimulationTest` is unchanged. The probe `dbt-runs` replays dbt's statements on a real cluster, starting with a view that 0.4.1 spared. dbt itself was not run: conda-forge has no `dbt-postgres`.
 
 ## The marks of 0.4.0
 
