@@ -6,7 +6,7 @@ Script: `wrong/cut-off-gateway-uses-a-table-that-a-followed-one-hides`.
 
 **Cause.** Only Freshet's own `CREATE` marked a name as contested.
 
-**Fix.** A followed table that takes a name does too. No statement waits for that, but searches that find the new table do, until every running gateway has heard.
+**Fix.** A followed table that takes a name does too. No statement waits for that, but searches that find the new table do, until every gateway has heard.
 
 **Not chosen.** Refusing such searches on any gateway that has lost the controller. Writes would then stop in its outages, though no name had changed.
 
