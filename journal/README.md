@@ -45,6 +45,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [Big transactions of PostgreSQL's](postgres-big-transactions.md)
 - [Capture as a state machine](capture-as-a-state-machine.md)
 - [Copying in chunks](capture-in-chunks.md)
+- [One interface for sources](one-interface-for-sources.md)
 - [The speed of a first copy](first-copy.md)
 - [The speed of PostgreSQL sources](postgres-speed.md)
 - [Sinks keep their state in their targets](sinks.md)

@@ -17,10 +17,5 @@
       <artifactId>freshet-source</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>io.freshet</groupId>
-      <artifactId>freshet-sql</artifactId>
-      <version>${project.version}</version>
-    </dependency>
   </dependencies>
 </project>

@@ -14,8 +14,14 @@
   <dependencies>
     <dependency>
       <groupId>io.freshet</groupId>
+      <artifactId>freshet-connector-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.freshet</groupId>
       <artifactId>freshet-capture</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.postgresql</groupId>

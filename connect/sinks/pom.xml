@@ -19,6 +19,16 @@
     </dependency>
     <dependency>
       <groupId>io.freshet</groupId>
+      <artifactId>freshet-controller</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.freshet</groupId>
+      <artifactId>freshet-sql</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.freshet</groupId>
       <artifactId>freshet-mirror</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -1,18 +1,26 @@
 package io.freshet.postgres;
 
+import static io.freshet.postgres.server.PostgresSourceOptions.PRIMARY;
+import static io.freshet.postgres.server.PostgresSourceOptions.PUBLICATION;
+import static io.freshet.postgres.server.PostgresSourceOptions.STANDBY;
+import static io.freshet.postgres.server.PostgresSourceOptions.UNLIMITED_SLOTS;
+
+import io.freshet.connect.api.GivenOptions;
 import io.freshet.connect.api.SourceAdmin;
 import io.freshet.connect.api.UsedNames;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.plan.CatalogChange;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
+import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.feed.NameCheck;
 import io.freshet.postgres.feed.Schema;
 import io.freshet.postgres.server.DefaultZone;
 import io.freshet.postgres.server.Hold;
 import io.freshet.postgres.server.LeaderMark;
+import io.freshet.postgres.server.PostgresSourceOptions;
 import io.freshet.postgres.server.Prerequisites;
 import io.freshet.postgres.server.Publication;
 import io.freshet.postgres.server.Session;
@@ -20,7 +28,6 @@ import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
 import io.freshet.postgres.server.Urls;
 import io.freshet.runtime.config.ClusterConfig;
-import io.freshet.runtime.config.Role;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,18 +52,15 @@ public final class PostgresSources implements SourceAdmin {
     }
 
     @Override
-    public Outcome create(long id, String name, Listing listing, String publication) {
-        if (config.names(Role.CAPTURE).isEmpty()) {
-            throw new SqlException(
-                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "a PostgreSQL source needs three nodes with the role \"capture\", and this cluster has none");
-        }
-        PostgresSourceDef asked = new PostgresSourceDef(id, name, servers(listing), publication, 0, 0);
+    public Outcome create(long id, String name, GivenOptions options) {
+        options.requireAmong(PRIMARY, STANDBY, PUBLICATION, UNLIMITED_SLOTS);
+        boolean unlimited = acceptsUnlimitedSlots(options);
+        String publication = options.only(PUBLICATION);
+        SourceDef asked = PostgresSourceOptions.define(id, name, servers(options), publication);
         try (Sessions sessions = new Sessions(config)) {
-            Prerequisites.Passed passed = Prerequisites.check(sessions, asked, true, _ -> listing.unlimitedSlots());
-            PostgresSourceDef source = new PostgresSourceDef(
-                            id, name, asked.servers(), publication, passed.position(), 0)
-                    .withSlotsLimited(passed.slotsLimited());
+            Prerequisites.Passed passed = Prerequisites.check(sessions, asked, true, _ -> unlimited);
+            SourceDef source = PostgresSourceOptions.withSlotsLimited(asked, passed.slotsLimited())
+                    .describedAt(passed.position());
             List<CatalogChange> changes = new ArrayList<>(List.of(new CatalogChange.CreateSource(source)));
             List<String> notices = new ArrayList<>(passed.notices());
             for (Followed each : Schema.first(source, passed.publication().layout())) {
@@ -71,26 +75,29 @@ public final class PostgresSources implements SourceAdmin {
     }
 
     @Override
-    public Move move(PostgresSourceDef source, Listing listing) {
-        PostgresSourceDef moved = source.on(servers(listing));
+    public Move alter(SourceDef source, GivenOptions options) {
+        options.requireAmong(PRIMARY, STANDBY, UNLIMITED_SLOTS);
+        boolean unlimited = acceptsUnlimitedSlots(options);
+        SourceDef moved = PostgresSourceOptions.on(source, servers(options));
         try (Sessions sessions = new Sessions(config)) {
             Prerequisites.Passed passed = Prerequisites.check(
                     sessions,
                     moved,
                     false,
-                    server -> listing.unlimitedSlots() || addressesOf(source).contains(server.toString()));
+                    server -> unlimited || addressesOf(source).contains(server.toString()));
             return new Move(
                     new Outcome(
-                            List.of(new CatalogChange.AlterSource(moved.withSlotsLimited(passed.slotsLimited()))),
+                            List.of(new CatalogChange.AlterSource(
+                                    PostgresSourceOptions.withSlotsLimited(moved, passed.slotsLimited()))),
                             passed.notices()),
                     after -> leave(source, after, passed.runs()));
         }
     }
 
     /** @param checked when each of the new servers had been started, as it was checked */
-    List<String> leave(PostgresSourceDef before, PostgresSourceDef after, List<Long> checked) {
+    List<String> leave(SourceDef before, SourceDef after, List<Long> checked) {
         List<String> kept = addressesOf(after);
-        List<PostgresSourceDef.Server> gone = new ArrayList<>(before.servers());
+        List<ServerUrl> gone = new ArrayList<>(before.servers());
         gone.removeIf(server -> kept.contains(server.toString()));
         // A server may have stayed under another address, which need not answer now, and may have been started again.
         if (!gone.isEmpty()) {
@@ -102,13 +109,13 @@ public final class PostgresSources implements SourceAdmin {
     }
 
     @Override
-    public List<String> remove(PostgresSourceDef source) {
+    public List<String> remove(SourceDef source) {
         return clean(source, source.servers(), true);
     }
 
     @Override
-    public List<String> setHold(PostgresSourceDef source, @Nullable String owner, boolean installed) {
-        PostgresSourceDef.Server server = owner == null ? primaryOf(source) : Urls.parse("USING", owner, config);
+    public List<String> setHold(SourceDef source, @Nullable String owner, boolean installed) {
+        ServerUrl server = owner == null ? primaryOf(source) : Urls.parse("USING", owner, config);
         if (owner != null && !isAmong(server, source.servers())) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER_VALUE,
@@ -121,7 +128,8 @@ public final class PostgresSources implements SourceAdmin {
                 if (installed) {
                     notices.addAll(hold.install(
                             session,
-                            Publication.describe(session, source.publication()).layout()));
+                            Publication.describe(session, PostgresSourceOptions.publicationOf(source))
+                                    .layout()));
                 } else {
                     hold.remove(session);
                 }
@@ -140,26 +148,26 @@ public final class PostgresSources implements SourceAdmin {
     }
 
     /** Loads the driver by asking a server something, which would otherwise take a second out of this node's first takeover. */
-    public void rehearse(PostgresSourceDef source) {
+    public void rehearse(SourceDef source) {
         try {
             on(
                     source.servers().getLast(),
                     REMOVAL_TIMEOUT,
-                    session -> Publication.describe(session, source.publication()));
+                    session -> Publication.describe(session, PostgresSourceOptions.publicationOf(source)));
         } catch (SQLException e) {
             // Whoever comes to need the server will say so.
         }
     }
 
     @Override
-    public UsedNames.Verdict check(UsedNames names, List<PostgresSourceDef.Server> servers) {
+    public UsedNames.Verdict check(UsedNames names, List<ServerUrl> servers) {
         List<UsedNames.Verdict> verdicts = new ArrayList<>();
-        for (PostgresSourceDef.Server server : servers) {
+        for (ServerUrl server : servers) {
             try (Sessions sessions = new Sessions(config)) {
                 Session session = sessions.open(server, REMOVAL_TIMEOUT);
                 if (isPrimary(session)) {
                     verdicts.add(new NameCheck(names)
-                            .on(Publication.describe(session, names.source().publication())
+                            .on(Publication.describe(session, PostgresSourceOptions.publicationOf(names.source()))
                                     .layout()));
                 }
             } catch (SQLException e) {
@@ -170,8 +178,8 @@ public final class PostgresSources implements SourceAdmin {
     }
 
     @Override
-    public Optional<String> defaultZone(PostgresSourceDef source) {
-        for (PostgresSourceDef.Server server : source.servers()) {
+    public Optional<String> defaultZone(SourceDef source) {
+        for (ServerUrl server : source.servers()) {
             try {
                 return Optional.of(DefaultZone.of(server, config));
             } catch (SQLException e) {
@@ -181,8 +189,8 @@ public final class PostgresSources implements SourceAdmin {
         return Optional.empty();
     }
 
-    private static List<String> addressesOf(PostgresSourceDef source) {
-        return source.servers().stream().map(PostgresSourceDef.Server::toString).toList();
+    private static List<String> addressesOf(SourceDef source) {
+        return source.servers().stream().map(ServerUrl::toString).toList();
     }
 
     private static boolean isPrimary(Session session) throws SQLException {
@@ -190,7 +198,7 @@ public final class PostgresSources implements SourceAdmin {
     }
 
     /** A server may have several addresses, and one that doesn't answer may be any. */
-    private boolean isAmong(PostgresSourceDef.Server server, List<PostgresSourceDef.Server> listed) {
+    private boolean isAmong(ServerUrl server, List<ServerUrl> listed) {
         Optional<Long> run = runOf(server);
         return listed.stream()
                 .filter(other -> other.database().equals(server.database()))
@@ -199,7 +207,7 @@ public final class PostgresSources implements SourceAdmin {
     }
 
     /** When the server was started, if it answers. */
-    private Optional<Long> runOf(PostgresSourceDef.Server server) {
+    private Optional<Long> runOf(ServerUrl server) {
         try (Sessions sessions = new Sessions(config)) {
             return Optional.of(sessions.runAt(server, REMOVAL_TIMEOUT));
         } catch (SQLException e) {
@@ -207,9 +215,9 @@ public final class PostgresSources implements SourceAdmin {
         }
     }
 
-    private PostgresSourceDef.Server primaryOf(PostgresSourceDef source) {
+    private ServerUrl primaryOf(SourceDef source) {
         List<String> silences = new ArrayList<>();
-        for (PostgresSourceDef.Server server : source.servers()) {
+        for (ServerUrl server : source.servers()) {
             try (Sessions sessions = new Sessions(config)) {
                 if (isPrimary(sessions.open(server, TIMEOUT))) {
                     return server;
@@ -223,11 +231,20 @@ public final class PostgresSources implements SourceAdmin {
                 "no server of source \"" + source.name() + "\" answers as a primary" + String.join("", silences));
     }
 
-    private List<PostgresSourceDef.Server> servers(Listing listing) {
-        List<PostgresSourceDef.Server> servers =
-                new ArrayList<>(List.of(Urls.parse("primary", listing.primary(), config)));
-        listing.standbys().forEach(url -> servers.add(Urls.parse("standby", url, config)));
-        if (servers.stream().map(PostgresSourceDef.Server::toString).distinct().count() < servers.size()) {
+    private static boolean acceptsUnlimitedSlots(GivenOptions options) {
+        String value = options.all(UNLIMITED_SLOTS).isEmpty() ? "refuse" : options.only(UNLIMITED_SLOTS);
+        if (!value.matches("accept|refuse")) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "the option \"" + UNLIMITED_SLOTS + "\" must be 'accept' or 'refuse'");
+        }
+        return value.equals("accept");
+    }
+
+    private List<ServerUrl> servers(GivenOptions options) {
+        List<ServerUrl> servers = new ArrayList<>(List.of(Urls.parse(PRIMARY, options.only(PRIMARY), config)));
+        options.all(STANDBY).forEach(url -> servers.add(Urls.parse(STANDBY, url, config)));
+        if (servers.stream().map(ServerUrl::toString).distinct().count() < servers.size()) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER_VALUE,
                     "a server is named twice. To decode on the primary, name no standby");
@@ -235,7 +252,7 @@ public final class PostgresSources implements SourceAdmin {
         return servers;
     }
 
-    private List<String> clean(PostgresSourceDef source, List<PostgresSourceDef.Server> servers, boolean withHold) {
+    private List<String> clean(SourceDef source, List<ServerUrl> servers, boolean withHold) {
         Slot slot = Slot.of(source, config);
         Hold hold = Hold.of(source, config);
         // The catalog no longer has these servers, so no leader has a right to its sessions, which could yet make a
@@ -255,7 +272,7 @@ public final class PostgresSources implements SourceAdmin {
                 }
             }
         };
-        for (PostgresSourceDef.Server server : servers) {
+        for (ServerUrl server : servers) {
             if (tryOn(server, vacate, "SELECT pg_drop_replication_slot('" + slot.name() + "')", left) && withHold) {
                 tryOn(server, unhold, hold.removal(), left);
             }
@@ -266,7 +283,7 @@ public final class PostgresSources implements SourceAdmin {
         return left;
     }
 
-    private boolean tryOn(PostgresSourceDef.Server server, Work work, String byHand, List<String> left) {
+    private boolean tryOn(ServerUrl server, Work work, String byHand, List<String> left) {
         try {
             on(server, REMOVAL_TIMEOUT, work);
             return true;
@@ -276,7 +293,7 @@ public final class PostgresSources implements SourceAdmin {
         }
     }
 
-    private void on(PostgresSourceDef.Server server, Duration timeout, Work work) throws SQLException {
+    private void on(ServerUrl server, Duration timeout, Work work) throws SQLException {
         try (Sessions sessions = new Sessions(config)) {
             work.run(sessions.open(server, timeout));
         } catch (InterruptedException e) {

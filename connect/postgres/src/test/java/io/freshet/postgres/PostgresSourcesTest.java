@@ -3,10 +3,14 @@ package io.freshet.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.connect.api.GivenOptions;
 import io.freshet.connect.api.SourceAdmin;
 import io.freshet.plan.CatalogChange;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
+import io.freshet.plan.SourceDef;
+import io.freshet.plan.SourceOption;
 import io.freshet.postgres.server.LeaderMark;
+import io.freshet.postgres.server.PostgresSourceOptions;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
@@ -17,7 +21,7 @@ import io.freshet.servers.Relay;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PostgresSourcesTest {
@@ -25,9 +29,8 @@ class PostgresSourcesTest {
 
     @Test
     void aLeaderLosesTheSessionsThatCouldMakeASlotOnAServerThatIsLeftOut() throws SQLException {
-        PostgresSourceDef.Server server =
-                Urls.parse("primary", PostgresServer.shared().url("postgres"), config);
-        PostgresSourceDef source = new PostgresSourceDef(77, "s", List.of(server), "p", 0, 0);
+        ServerUrl server = Urls.parse("primary", PostgresServer.shared().url("postgres"), config);
+        SourceDef source = PostgresSourceOptions.define(77, "s", List.of(server), "p");
         try (Sessions leader = new Sessions(config, LeaderMark.of(source, config, () -> true))) {
             Session session = leader.open(server, Duration.ZERO);
             PostgresSources sources = new PostgresSources(config);
@@ -35,7 +38,8 @@ class PostgresSourcesTest {
             assertThat(sources.leave(source, source, List.of())).isEmpty();
             assertThat(session.startedAt()).isPositive();
 
-            assertThat(sources.leave(source, source.on(List.of()), List.of())).isEmpty();
+            assertThat(sources.leave(source, PostgresSourceOptions.on(source, List.of()), List.of()))
+                    .isEmpty();
             assertThatThrownBy(() -> session.execute("SELECT pg_sleep(5)")).isInstanceOf(SQLException.class);
         }
     }
@@ -45,8 +49,8 @@ class PostgresSourcesTest {
         try (PostgresServer postgres = PostgresServer.start("wal_level = logical");
                 Sessions sessions = new Sessions(config)) {
             String url = postgres.url("postgres");
-            PostgresSourceDef.Server server = Urls.parse("primary", url, config);
-            PostgresSourceDef source = new PostgresSourceDef(79, "s", List.of(server), "p", 0, 0);
+            ServerUrl server = Urls.parse("primary", url, config);
+            SourceDef source = PostgresSourceOptions.define(79, "s", List.of(server), "p");
             Session session = sessions.open(server, Duration.ZERO);
             Slot slot = Slot.of(source, config);
             session.execute("CREATE TABLE public.t (id int PRIMARY KEY); CREATE PUBLICATION p FOR ALL TABLES");
@@ -55,10 +59,11 @@ class PostgresSourcesTest {
             SourceAdmin.Move move;
             try (Relay relay = new Relay(postgres.port())) {
                 relayed = url.replace(":" + postgres.port() + "/", ":" + relay.port() + "/");
-                move = new PostgresSources(config).move(source, new SourceAdmin.Listing(relayed, List.of(), false));
+                move = new PostgresSources(config).alter(source, options("primary", relayed));
             }
 
-            assertThat(move.leave().apply(source.on(List.of(Urls.parse("primary", relayed, config)))))
+            assertThat(move.leave()
+                            .apply(PostgresSourceOptions.on(source, List.of(Urls.parse("primary", relayed, config)))))
                     .isEmpty();
 
             assertThat(slot.state(session)).isPresent();
@@ -72,21 +77,20 @@ class PostgresSourcesTest {
             postgres.execute("postgres", "CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION p FOR ALL TABLES");
             String url = postgres.url("postgres");
             String other = url.replace(":" + postgres.port() + "/", ":" + relay.port() + "/");
-            PostgresSourceDef stored =
-                    new PostgresSourceDef(80, "s", List.of(Urls.parse("primary", url, config)), "p", 0, 0);
+            SourceDef stored = PostgresSourceOptions.define(80, "s", List.of(Urls.parse("primary", url, config)), "p");
             PostgresSources sources = new PostgresSources(config);
 
-            assertThatThrownBy(() -> sources.move(stored, new SourceAdmin.Listing(other, List.of(), false)))
+            assertThatThrownBy(() -> sources.alter(stored, options("primary", other)))
                     .hasMessageContaining("ALTER SYSTEM SET max_slot_wal_keep_size")
                     .hasMessageContaining("unlimited_slots 'accept'");
-            assertThat(slotsLimited(sources.move(stored, new SourceAdmin.Listing(other, List.of(), true))))
-                    .isNull();
-            assertThat(slotsLimited(sources.move(stored, new SourceAdmin.Listing(url, List.of(), false))))
-                    .isNull();
+            assertThat(slotsLimited(sources.alter(stored, options("primary", other, "unlimited_slots", "accept"))))
+                    .isFalse();
+            assertThat(slotsLimited(sources.alter(stored, options("primary", url))))
+                    .isFalse();
 
             postgres.set("max_slot_wal_keep_size", "10GB");
             postgres.await("current_setting('max_slot_wal_keep_size') = '10GB'");
-            assertThat(slotsLimited(sources.move(stored, new SourceAdmin.Listing(other, List.of(), false))))
+            assertThat(slotsLimited(sources.alter(stored, options("primary", other))))
                     .isTrue();
         }
     }
@@ -98,7 +102,7 @@ class PostgresSourcesTest {
                 Relay relay = new Relay(first.port());
                 Sessions sessions = new Sessions(config)) {
             String url = first.url("postgres").replace(":" + first.port() + "/", ":" + relay.port() + "/");
-            PostgresSourceDef.Server server = Urls.parse("standby", url, config);
+            ServerUrl server = Urls.parse("standby", url, config);
             sessions.pin(server, sessions.runAt(server, Duration.ZERO));
             sessions.open(server, Duration.ZERO);
 
@@ -112,8 +116,8 @@ class PostgresSourcesTest {
     void aServerThatOnlyGetsAnotherAddressKeepsItsSlot() throws SQLException {
         PostgresServer postgres = PostgresServer.shared();
         String url = postgres.url("postgres");
-        PostgresSourceDef.Server server = Urls.parse("primary", url, config);
-        PostgresSourceDef source = new PostgresSourceDef(78, "s", List.of(server), "p", 0, 0);
+        ServerUrl server = Urls.parse("primary", url, config);
+        SourceDef source = PostgresSourceOptions.define(78, "s", List.of(server), "p");
         try (Relay relay = new Relay(postgres.port());
                 Sessions leader = new Sessions(config, LeaderMark.of(source, config, () -> true))) {
             String relayed = url.replace(":" + postgres.port() + "/", ":" + relay.port() + "/");
@@ -122,15 +126,42 @@ class PostgresSourcesTest {
             session.execute("SELECT pg_create_physical_replication_slot('" + slot.name() + "')");
 
             new PostgresSources(config)
-                    .leave(source, source.on(List.of(Urls.parse("primary", relayed, config))), List.of());
+                    .leave(
+                            source,
+                            PostgresSourceOptions.on(source, List.of(Urls.parse("primary", relayed, config))),
+                            List.of());
 
             assertThat(slot.state(session)).isPresent();
         }
     }
 
-    private static @Nullable Boolean slotsLimited(SourceAdmin.Move move) {
+    @Test
+    void badOptionsAreRefusedByNameBeforeAnyServerIsAsked() {
+        PostgresSources sources = new PostgresSources(config);
+        SourceDef source = PostgresSourceOptions.define(1, "s", List.of(), "p");
+
+        assertThatThrownBy(() -> sources.create(1, "s", options("primary", "u", "topic", "t")))
+                .hasMessageContaining("unknown option \"topic\"");
+        assertThatThrownBy(() -> sources.create(1, "s", options("primary", "u")))
+                .hasMessageContaining("\"publication\" must be given once");
+        assertThatThrownBy(() -> sources.alter(source, options("primary", "u", "primary", "v")))
+                .hasMessageContaining("\"primary\" must be given once");
+        assertThatThrownBy(() -> sources.alter(source, options("primary", "u", "publication", "q")))
+                .hasMessageContaining("unknown option \"publication\"");
+        assertThatThrownBy(() -> sources.alter(source, options("primary", "u", "unlimited_slots", "yes")))
+                .hasMessageContaining("'accept' or 'refuse'");
+    }
+
+    private static GivenOptions options(String... namesAndValues) {
+        return new GivenOptions(IntStream.range(0, namesAndValues.length / 2)
+                .mapToObj(i -> new SourceOption.Text(namesAndValues[2 * i], namesAndValues[2 * i + 1]))
+                .toList());
+    }
+
+    private static boolean slotsLimited(SourceAdmin.Move move) {
         return ((CatalogChange.AlterSource) move.outcome().changes().getFirst())
                 .source()
-                .slotsLimited();
+                .text("unlimited_slots")
+                .isEmpty();
     }
 }

@@ -7,7 +7,6 @@ import io.freshet.connect.sinks.Target;
 import io.freshet.connect.sinks.TargetException;
 import io.freshet.connect.sinks.Targets;
 import io.freshet.plan.SinkDef;
-import io.freshet.postgres.server.Urls;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.sinks.kafka.KafkaOptions;
@@ -63,7 +62,8 @@ public record RealTargets(Env env) implements Targets {
         return sink.with(
                 switch (sink.destination()) {
                     case SinkDef.Table table ->
-                        new SinkDef.Table(Urls.resealed(table.server(), from, to), table.schema(), table.name());
+                        new SinkDef.Table(
+                                SealedPasswords.reseal(table.server(), from, to), table.schema(), table.name());
                     case SinkDef.Topic topic ->
                         new SinkDef.Topic(
                                 topic.brokers(),

@@ -1,6 +1,7 @@
 package io.freshet.source;
 
 import io.freshet.consensus.Bookmark;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks a source's primary where it stands. The two rounds that find a real moment are made of these questions. */
 public interface SourceProbe {
+    /** What round one gives if only the verdict can tell, which is then never {@link Verdict.Stood}. */
+    long UNKNOWN_POSITION = -1;
+
     /** A probe for one loop. It connects at once, and follows the primary by itself. */
     static SourceProbe connect(Env env, String source) {
         return new PrimaryProbe(env, source);
@@ -132,6 +136,11 @@ public interface SourceProbe {
          */
         @Tag(4)
         record Deferred(boolean held, boolean doubtful) implements Verdict {}
+
+        /** As {@link Stood}, and this is the position, whatever round one gave. */
+        @Tag(5)
+        @Since(7)
+        record StoodAt(long position) implements Verdict {}
 
         static Verdict of(boolean stood) {
             return stood ? new Stood() : new Moved();

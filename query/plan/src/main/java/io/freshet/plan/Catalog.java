@@ -47,7 +47,7 @@ public final class Catalog {
 
     // Only a CatalogEdit changes these, before anybody else has the catalog.
     final SortedSet<String> sources = new TreeSet<>();
-    final Map<String, PostgresSourceDef> followed = new TreeMap<>();
+    final Map<String, SourceDef> followed = new TreeMap<>();
     final Map<Long, Long> followedRevisions = new TreeMap<>();
     private final Map<Long, TableDef> tables = new LinkedHashMap<>();
     private final Map<TableName, TableDef> tablesByName = new HashMap<>();
@@ -86,7 +86,7 @@ public final class Catalog {
         for (CatalogEntry entry : entries) {
             switch (entry) {
                 case CatalogEntry.Source(String name) -> sources.add(name);
-                case CatalogEntry.Followed(PostgresSourceDef source, long revision) -> {
+                case CatalogEntry.Followed(SourceDef source, long revision) -> {
                     sources.add(source.name());
                     followed.put(source.name(), source);
                     followedRevisions.put(source.id(), revision);
@@ -277,7 +277,7 @@ public final class Catalog {
     /** A schema's id. Those that no statement makes have negative ones. */
     public Optional<Long> schemaNamed(String name) {
         return followed(name)
-                .map(PostgresSourceDef::id)
+                .map(SourceDef::id)
                 .or(() -> Optional.ofNullable(schemasByName.get(name)))
                 .or(() -> name.equals(PUBLIC) || sources.contains(name)
                         ? Optional.of(Hashing.hash(name.getBytes(StandardCharsets.UTF_8)) | Long.MIN_VALUE)
@@ -298,11 +298,11 @@ public final class Catalog {
     }
 
     /** The PostgreSQL sources. */
-    public Collection<PostgresSourceDef> followed() {
+    public Collection<SourceDef> followed() {
         return Collections.unmodifiableCollection(followed.values());
     }
 
-    public Optional<PostgresSourceDef> followed(String name) {
+    public Optional<SourceDef> followed(String name) {
         return Optional.ofNullable(followed.get(name));
     }
 
@@ -463,7 +463,7 @@ public final class Catalog {
     }
 
     /** That of the last {@link CatalogChange.FollowTables} for the source, or 0. */
-    public long revisionOf(PostgresSourceDef source) {
+    public long revisionOf(SourceDef source) {
         return followedRevisions.getOrDefault(source.id(), 0L);
     }
 

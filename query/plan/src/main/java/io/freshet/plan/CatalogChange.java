@@ -17,11 +17,11 @@ public sealed interface CatalogChange permits Premise, CatalogChange.Step {
     sealed interface Step extends CatalogChange {}
 
     @Tag(1)
-    record CreateSource(PostgresSourceDef source) implements Step {}
+    record CreateSource(SourceDef source) implements Step {}
 
     /** Makes this the definition of the source with its id. */
     @Tag(2)
-    record AlterSource(PostgresSourceDef source) implements Step {}
+    record AlterSource(SourceDef source) implements Step {}
 
     /** Drops a PostgreSQL source with its tables. */
     @Tag(3)

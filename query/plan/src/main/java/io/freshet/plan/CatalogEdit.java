@@ -48,8 +48,8 @@ final class CatalogEdit {
                 premise.require(next);
                 hasPremises = true;
             }
-            case CatalogChange.CreateSource(PostgresSourceDef source) -> create(source);
-            case CatalogChange.AlterSource(PostgresSourceDef source) ->
+            case CatalogChange.CreateSource(SourceDef source) -> create(source);
+            case CatalogChange.AlterSource(SourceDef source) ->
                 followed(source.id()).ifPresent(old -> {
                     next.followed.put(old.name(), source);
                     raiseVersion(old.id());
@@ -147,13 +147,13 @@ final class CatalogEdit {
         next.set(new Property.Version(object, next.versionOf(object) + 1));
     }
 
-    private Optional<PostgresSourceDef> followed(long id) {
+    private Optional<SourceDef> followed(long id) {
         return next.followed.values().stream()
                 .filter(source -> source.id() == id)
                 .findFirst();
     }
 
-    private void create(PostgresSourceDef source) {
+    private void create(SourceDef source) {
         if (followed(source.id()).isEmpty()) {
             next.requireNoSource(source.name());
             next.sources.add(source.name());
@@ -161,7 +161,7 @@ final class CatalogEdit {
         }
     }
 
-    private void drop(PostgresSourceDef source) {
+    private void drop(SourceDef source) {
         refuseIfAny(
                 next.views().stream()
                         .filter(view -> view.sources().contains(source.name()))
@@ -181,7 +181,7 @@ final class CatalogEdit {
     }
 
     /** Gives a source these tables. A name that passes to another brings the revocations that wait for it. */
-    private void setTables(PostgresSourceDef source, List<TableDef> tables, Set<Long> lost) {
+    private void setTables(SourceDef source, List<TableDef> tables, Set<Long> lost) {
         settleRoles();
         roleChanges.addAll(new FirstGrants(next, source).on(tables));
         tables.stream().filter(table -> !next.hasRelation(table.relation())).forEach(this::passComments);
@@ -220,7 +220,7 @@ final class CatalogEdit {
         return next.table(revocation.source(), revocation.table()).map(next::relationOf);
     }
 
-    private void follow(PostgresSourceDef source, CatalogChange.FollowTables change) {
+    private void follow(SourceDef source, CatalogChange.FollowTables change) {
         if (change.revision() < next.revisionOf(source)) {
             throw changedMeanwhile("source " + source.name());
         }

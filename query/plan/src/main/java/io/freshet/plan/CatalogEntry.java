@@ -122,7 +122,7 @@ public sealed interface CatalogEntry
 
     /** A PostgreSQL source, with the revision of its last {@link CatalogChange.FollowTables}, or 0. */
     @Tag(2)
-    record Followed(PostgresSourceDef source, long revision) implements CatalogEntry {
+    record Followed(SourceDef source, long revision) implements CatalogEntry {
         @Override
         public Key key() {
             return new Key(Kind.FOLLOWED, source.id());

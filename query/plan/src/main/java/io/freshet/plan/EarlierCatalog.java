@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record EarlierCatalog(
         long version,
         List<String> sources,
-        List<PostgresSourceDef> followed,
+        List<SourceDef> followed,
         List<TableDef> tables,
         List<ViewDef> views,
         List<RoleDef> roles,
@@ -71,8 +71,7 @@ public record EarlierCatalog(
         Map<Long, Long> revisions = new TreeMap<>();
         for (CatalogEntry entry : catalog.entries()) {
             switch (entry) {
-                case CatalogEntry.Followed(PostgresSourceDef source, long revision) ->
-                    revisions.put(source.id(), revision);
+                case CatalogEntry.Followed(SourceDef source, long revision) -> revisions.put(source.id(), revision);
                 case CatalogEntry.Request(Replacements.Request request) -> replacing.requests.add(request);
                 case CatalogEntry.View draft when draft.stage() == Kind.DRAFT -> replacing.drafts.add(draft.view());
                 case CatalogEntry.View old when old.stage() == Kind.RETIRED -> replacing.retired.add(old.view());
@@ -129,7 +128,7 @@ public record EarlierCatalog(
     }
 
     @Tag(42)
-    public record SameSource(PostgresSourceDef source) implements Guard {}
+    public record SameSource(SourceDef source) implements Guard {}
 
     @Tag(20)
     public record SameRevision(long table, int revision) implements Guard {}

@@ -20,9 +20,9 @@ final class FirstGrants {
     static final int MAX_DEPARTURES = 1000;
 
     private final Catalog catalog;
-    private final PostgresSourceDef source;
+    private final SourceDef source;
 
-    FirstGrants(Catalog catalog, PostgresSourceDef source) {
+    FirstGrants(Catalog catalog, SourceDef source) {
         this.catalog = catalog;
         this.source = source;
     }

@@ -27,8 +27,7 @@ public record SinkDef(long id, String name, long relation, List<String> key, Des
      * @param schema null for wherever the role's search path finds or makes the table
      */
     @Tag(1)
-    public record Table(
-            PostgresSourceDef.Server server, @Nullable String schema, String name) implements Destination {
+    public record Table(ServerUrl server, @Nullable String schema, String name) implements Destination {
         /** As SQL. */
         public String quoted() {
             return (schema == null ? "" : Identifiers.quote(schema) + ".") + Identifiers.quote(name);

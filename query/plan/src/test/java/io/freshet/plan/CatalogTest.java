@@ -81,12 +81,11 @@ class CatalogTest {
 
     @Test
     void aChangeOfASourceDoesNotUndoOneThatOvertookIt() {
-        PostgresSourceDef source = new PostgresSourceDef(7, "shop", List.of(), "p", 0, 0);
-        PostgresSourceDef moved =
-                source.on(List.of(new PostgresSourceDef.Server("host", 5432, "db", "user", "", Map.of())));
+        SourceDef source = new SourceDef(7, "shop", "postgres", List.of());
+        SourceDef moved = source.with(
+                List.of(new SourceOption.Server("primary", new ServerUrl("host", 5432, "db", "user", "", Map.of()))));
         Catalog before = empty.apply(new CatalogChange.CreateSource(source));
-        for (List<PostgresSourceDef> race :
-                List.of(List.of(source.resynced(), moved), List.of(moved, source.resynced()))) {
+        for (List<SourceDef> race : List.of(List.of(source.resynced(), moved), List.of(moved, source.resynced()))) {
             Catalog after = before.apply(List.of(
                     Premise.AtVersion.of(source.id(), "source " + source.name(), before),
                     new CatalogChange.AlterSource(race.getFirst())));

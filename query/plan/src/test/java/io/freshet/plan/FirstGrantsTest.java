@@ -20,7 +20,7 @@ class FirstGrantsTest {
 
     private Catalog catalog = Catalog.empty(List.of())
             .apply(List.of(
-                    new CatalogChange.CreateSource(new PostgresSourceDef(SOURCE, "shop", List.of(), "p", 0, 0)),
+                    new CatalogChange.CreateSource(new SourceDef(SOURCE, "shop", "postgres", List.of())),
                     new CatalogChange.SetProperty(
                             new Property.DefaultGrant(Roles.FIRST_USER.id(), SOURCE, EVERYONE, Privilege.SELECT))));
 

@@ -85,7 +85,7 @@ class FollowedTablesTest {
     private static Catalog catalogOf(TableDef table) {
         return Catalog.empty(List.of())
                 .apply(List.of(
-                        new CatalogChange.CreateSource(new PostgresSourceDef(1, "shop", List.of(), "p", 0, 0)),
+                        new CatalogChange.CreateSource(new SourceDef(1, "shop", "postgres", List.of())),
                         new CatalogChange.CreateTable(table)));
     }
 }

@@ -140,7 +140,7 @@ class ReplacementsTest {
         Frontier last = Frontier.of("shop", 90);
         Catalog before = Catalog.empty(List.of())
                 .apply(List.of(
-                        new CatalogChange.CreateSource(new PostgresSourceDef(7, "shop", List.of(), "p", 0, 0)),
+                        new CatalogChange.CreateSource(new SourceDef(7, "shop", "postgres", List.of())),
                         new CatalogChange.CreateView(
                                 BASE.withSwitch(new ViewDef.Switch(8, 70, last, Tombstones.NONE.with(last), false)))));
         Catalog after = CatalogDelta.between(before, before.apply(new CatalogChange.DropSource(7)))

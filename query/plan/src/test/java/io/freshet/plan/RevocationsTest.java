@@ -18,7 +18,7 @@ class RevocationsTest {
     private static final List<Privilege> SELECT = List.of(Privilege.SELECT);
 
     private Catalog catalog = Catalog.empty(List.of())
-            .apply(new CatalogChange.CreateSource(new PostgresSourceDef(1, "shop", List.of(), "p", 0, 0)));
+            .apply(new CatalogChange.CreateSource(new SourceDef(1, "shop", "postgres", List.of())));
 
     @BeforeEach
     void revoke() {

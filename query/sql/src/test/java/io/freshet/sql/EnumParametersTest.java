@@ -11,7 +11,7 @@ import io.freshet.expr.TypeKind;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.sql.bind.EnumParameters;
 import io.freshet.sql.bound.Environment;
@@ -59,7 +59,7 @@ class EnumParametersTest {
     private void follow(long id, String source, SqlType type) {
         TableDef table = new TableDef(10 + id, source, "t", List.of(ColumnDef.of("state", type)), List.of());
         catalog = catalog.apply(List.of(
-                new CatalogChange.CreateSource(new PostgresSourceDef(id, source, List.of(), "p", 0, 0)),
+                new CatalogChange.CreateSource(new SourceDef(id, source, "postgres", List.of())),
                 new CatalogChange.FollowTables(id, 1, List.of(table), List.of())));
     }
 

@@ -15,7 +15,7 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.Plan;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
 import io.freshet.sql.bound.Bound;
@@ -41,7 +41,7 @@ class FollowedBindingTest {
             .withDetail(new TypeDetail.Opaque("pg_catalog", "integer[][]", false, false, null, null));
 
     private Catalog catalog = Catalog.empty(List.of("s"))
-            .apply(List.of(new CatalogChange.CreateSource(new PostgresSourceDef(1, "shop", List.of(), "p", 0, 0))))
+            .apply(List.of(new CatalogChange.CreateSource(new SourceDef(1, "shop", "postgres", List.of()))))
             .apply(List.of(new CatalogChange.FollowTables(
                     1,
                     1,
@@ -113,7 +113,7 @@ class FollowedBindingTest {
             """)
     void textKeepsTheDefaultOfItsOwnDatabase(String query, String expected) {
         catalog = catalog.apply(List.of(
-                new CatalogChange.CreateSource(new PostgresSourceDef(2, "de", List.of(), "p", 0, 0)),
+                new CatalogChange.CreateSource(new SourceDef(2, "de", "postgres", List.of())),
                 new CatalogChange.CreateTable(documents(20, "shop", ENGLISH)),
                 new CatalogChange.CreateTable(
                         documents(21, "de", Collations.named("de-x-icu").orElseThrow()))));

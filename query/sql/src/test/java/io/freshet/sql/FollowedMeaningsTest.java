@@ -17,7 +17,7 @@ import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.ColumnUse;
 import io.freshet.plan.Plan;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
 import io.freshet.plan.ViewDef;
@@ -46,7 +46,7 @@ class FollowedMeaningsTest {
 
     private final AtomicLong ids = new AtomicLong(100);
     private Catalog catalog = Catalog.empty(List.of("s"))
-            .apply(new CatalogChange.CreateSource(new PostgresSourceDef(1, "shop", List.of(), "p", 0, 0)));
+            .apply(new CatalogChange.CreateSource(new SourceDef(1, "shop", "postgres", List.of())));
 
     @BeforeEach
     void followATable() {

@@ -9,7 +9,7 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.ColumnUse;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
 import io.freshet.plan.ViewDef;
@@ -70,7 +70,7 @@ class InheritedOrderTest {
                     List.of())
             .with(new Upstream(10, List.of(1L, 2L, 3L), 0, 0, false, Upstream.Heirs.NONE, null, null));
     private Catalog catalog = Catalog.empty(List.of("s"))
-            .apply(new CatalogChange.CreateSource(new PostgresSourceDef(1, "shop", List.of(), "p", 0, 0)));
+            .apply(new CatalogChange.CreateSource(new SourceDef(1, "shop", "postgres", List.of())));
 
     @BeforeEach
     void makeInputs() {

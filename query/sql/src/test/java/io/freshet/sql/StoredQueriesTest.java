@@ -9,8 +9,10 @@ import io.freshet.expr.Exprs;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnUse;
-import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.Rights;
+import io.freshet.plan.ServerUrl;
+import io.freshet.plan.SourceDef;
+import io.freshet.plan.SourceOption;
 import io.freshet.plan.Twins;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.access.Privilege;
@@ -178,10 +180,18 @@ class StoredQueriesTest {
 
     @Test
     void aSourceIsExportedWithoutItsPasswords() {
-        PostgresSourceDef.Server server = new PostgresSourceDef.Server(
+        ServerUrl server = new ServerUrl(
                 "db", 5432, "my shop", "me", "sealed", Map.of("sslmode", "require", "sslpassword", "sealed"));
         Catalog catalog = Catalog.empty(List.of())
-                .apply(new CatalogChange.CreateSource(new PostgresSourceDef(7, "shop", List.of(server), "p", 0, 0)));
+                .apply(new CatalogChange.CreateSource(new SourceDef(
+                        7,
+                        "shop",
+                        "postgres",
+                        List.of(
+                                new SourceOption.Server("primary", server),
+                                new SourceOption.Text("publication", "p"),
+                                new SourceOption.Secret("token", "sealed"),
+                                new SourceOption.Text("unlimited_slots", "accept")))));
 
         assertThat(Export.of(catalog, SystemObjects.NONE).whole())
                 .contains(

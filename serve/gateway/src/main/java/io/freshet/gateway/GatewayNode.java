@@ -1,6 +1,6 @@
 package io.freshet.gateway;
 
-import io.freshet.connect.api.SourceAdmin;
+import io.freshet.connect.api.Connectors;
 import io.freshet.connect.sinks.SinkAdmin;
 import io.freshet.connect.sinks.SinkEnv;
 import io.freshet.connect.sinks.SinkHost;
@@ -31,7 +31,6 @@ import io.freshet.mirror.forward.ForwardingMirror;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
-import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.real.NettyEnv;
@@ -62,7 +61,7 @@ public final class GatewayNode implements Node {
     private final List<Listener> listeners;
     private final CompletableFuture<?> warm;
 
-    private GatewayNode(NettyEnv env, Function<ClusterConfig, SourceAdmin> admins, Targets targets) {
+    private GatewayNode(NettyEnv env, Connectors connectors, Targets targets) {
         Metrics metrics = new Metrics(env.metrics());
         mirror = ForwardingMirror.start(env);
         controller = new ControllerClient(env, mirror::adopt);
@@ -83,8 +82,8 @@ public final class GatewayNode implements Node {
                 History.of(env.config(), controller)::shown,
                 SinkEnv.USUAL_PIECE_BYTES));
         NettyEnv watching = env.fork("monitor");
-        Monitor monitor =
-                new Monitor(new Cluster(watching, controller, mirror, meters, throttle, ids, witnesses, admins, sinks));
+        Monitor monitor = new Monitor(
+                new Cluster(watching, controller, mirror, meters, throttle, ids, witnesses, connectors, sinks));
         watching.execute(() -> {
             RandomGenerator random = new SplittableRandom(watching.random().nextLong());
             ViewRenewal.start(watching, controller, () -> Statements.newId(random));
@@ -99,7 +98,7 @@ public final class GatewayNode implements Node {
             for (int i = 1; i <= kind.loopFactor * env.config().get(ClusterSetting.GATEWAY_LOOPS); i++) {
                 NettyEnv loop = env.fork(kind.name + "-" + i);
                 Cluster cluster =
-                        new Cluster(loop, controller, mirror, meters, throttle, ids, witnesses, admins, sinks);
+                        new Cluster(loop, controller, mirror, meters, throttle, ids, witnesses, connectors, sinks);
                 SqlServer server = new SqlServer(cluster, new Feeds(cluster), users, directory, tls, kind.tick);
                 loop.spaceTurns(() -> RequestLoops.spacingNanos(server));
                 servers.add(server);
@@ -111,7 +110,8 @@ public final class GatewayNode implements Node {
         List<Listener.Server> http = new ArrayList<>();
         for (int i = 1; i <= env.config().get(ClusterSetting.GATEWAY_LOOPS); i++) {
             NettyEnv loop = env.fork("clients-" + i);
-            Cluster cluster = new Cluster(loop, controller, mirror, meters, throttle, ids, witnesses, admins, sinks);
+            Cluster cluster =
+                    new Cluster(loop, controller, mirror, meters, throttle, ids, witnesses, connectors, sinks);
             Feeds feeds = new Feeds(cluster);
             SqlServer server = new SqlServer(cluster, feeds, users, directory, tls);
             sql.add(new Listener.Server(loop, channel -> server.serve(channel, places)));
@@ -128,8 +128,8 @@ public final class GatewayNode implements Node {
     }
 
     /** Starts a gateway. Call it on the node's loop. */
-    public static Node start(Env env, Function<ClusterConfig, SourceAdmin> admins, Targets targets) {
-        return new GatewayNode((NettyEnv) env, admins, targets);
+    public static Node start(Env env, Connectors connectors, Targets targets) {
+        return new GatewayNode((NettyEnv) env, connectors, targets);
     }
 
     @Override

@@ -74,11 +74,9 @@ class ArchitectureTest {
         noClasses()
                 .that()
                 .resideInAnyPackage("io.freshet.connect.api..", "io.freshet.postgres..")
-                .and()
-                .resideOutsideOfPackage("io.freshet.postgres.probe..")
                 .should()
                 .dependOnClassesThat()
-                .resideInAPackage("io.freshet.connect.capture..")
+                .resideInAnyPackage("io.freshet.connect.capture..", "io.freshet.controller..", "io.freshet.sql..")
                 .check(PRODUCT);
     }
 

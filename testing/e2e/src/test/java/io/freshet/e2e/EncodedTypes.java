@@ -7,6 +7,7 @@ import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.domain.ReferencedClassObject;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.freshet.core.codec.Replaces;
 import io.freshet.runtime.net.Protocol;
 import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
@@ -74,6 +75,9 @@ final class EncodedTypes {
     }
 
     private void reachParts(Class<?> type) {
+        if (type.isAnnotationPresent(Replaces.class)) {
+            reach(type.getAnnotation(Replaces.class).value());
+        }
         if (type.isRecord()) {
             for (RecordComponent component : type.getRecordComponents()) {
                 reach(component.getGenericType());

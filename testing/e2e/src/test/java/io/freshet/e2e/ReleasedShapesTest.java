@@ -60,7 +60,7 @@ class ReleasedShapesTest {
             released.put(words.getFirst(), words.subList(1, words.size()));
         }
         present.putAll(StoredShapes.of(
-                ROOTS.stream().map(root -> READ_BY.getOrDefault(root, root)).toList()));
+                ROOTS.stream().map(root -> READ_BY.getOrDefault(root, root)).toList(), 4));
 
         ROOTS.forEach(root -> compare(root, READ_BY.getOrDefault(root, root)));
 

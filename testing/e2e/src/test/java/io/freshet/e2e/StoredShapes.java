@@ -1,5 +1,6 @@
 package io.freshet.e2e;
 
+import io.freshet.core.codec.Replaces;
 import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import java.lang.reflect.AnnotatedElement;
@@ -59,6 +60,14 @@ final class StoredShapes {
     private String nameOf(Class<?> type) {
         if (!type.isRecord() && !type.isEnum() && !type.isSealed()) {
             return type.getSimpleName();
+        }
+        Replaces replaces = type.getAnnotation(Replaces.class);
+        if (replaces != null) {
+            // Every version reads the earlier form.
+            String earlier = nameOf(replaces.value());
+            if (version < replaces.since()) {
+                return earlier;
+            }
         }
         String name = type.getName().replace(PREFIX, "");
         if (parts.putIfAbsent(name, List.of()) == null) {

@@ -15,7 +15,7 @@ import io.freshet.controller.protocol.Watch;
 import io.freshet.controller.protocol.Work;
 import io.freshet.core.Check;
 import io.freshet.core.Moment;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
@@ -59,10 +59,10 @@ public final class ControllerNode implements Node {
 
     /** Connects to the primaries of the sources that are not built in. */
     public interface FollowedProbes {
-        SourceProbe connect(Env env, PostgresSourceDef source);
+        SourceProbe connect(Env env, SourceDef source);
 
         /** Every voter calls this once for each source, so that its first connection as the leader is quick. */
-        default void rehearse(Env env, PostgresSourceDef source) {}
+        default void rehearse(Env env, SourceDef source) {}
     }
 
     /** A voter of a cluster whose sources are all built in. */
@@ -82,7 +82,7 @@ public final class ControllerNode implements Node {
     }
 
     private void rehearse() {
-        for (PostgresSourceDef source : state.catalog().followed()) {
+        for (SourceDef source : state.catalog().followed()) {
             if (rehearsed.add(source.id())) {
                 followed.rehearse(env, source);
             }

@@ -26,8 +26,8 @@ import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.EarlierSwaps;
-import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.Property;
+import io.freshet.plan.SourceDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
@@ -74,7 +74,7 @@ final class Leadership {
     private final ReplicatedGroup<Effect> group;
     private final ControllerState state;
     private final Map<String, SourceProbe> probes = new TreeMap<>();
-    private final Function<PostgresSourceDef, SourceProbe> followedProbes;
+    private final Function<SourceDef, SourceProbe> followedProbes;
     private final MomentClock clock;
     private final MomentFinder finder;
     private final ScheduleFeeds schedules;
@@ -291,7 +291,7 @@ final class Leadership {
                 Check.notNull(probes.remove(name), "the probe").close();
             }
         }
-        for (PostgresSourceDef source : state.catalog().followed()) {
+        for (SourceDef source : state.catalog().followed()) {
             if (!probes.containsKey(source.name())) {
                 SourceProbe probe = followedProbes.apply(source);
                 probes.put(source.name(), probe);

@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
  *
  * <p>Each case of an enum or a sealed interface has a {@link Tag}. Old bytes stay readable when a case is added, or a
  * {@code @Nullable} field to the end of a record, and old readers skip such a field. Either needs a {@link Since}, and
- * no other change is allowed.
+ * any other change takes a new record that {@link Replaces} the old.
  */
 public final class Codec<T> {
     private final Class<T> type;

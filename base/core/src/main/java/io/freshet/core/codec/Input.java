@@ -26,6 +26,13 @@ final class Input {
         throw new CodecException("a number is cut short or too long");
     }
 
+    /** Passes over the next number only if it is zero. */
+    boolean skipZero() {
+        boolean isZero = bytes.hasRemaining() && bytes.get(bytes.position()) == 0;
+        skip(isZero ? 1 : 0);
+        return isZero;
+    }
+
     long readSigned() {
         long value = readUnsigned();
         return value >>> 1 ^ -(value & 1);

@@ -71,7 +71,7 @@ final class Shapes {
 
     private static Shape derive(Class<?> type) {
         if (type.isRecord()) {
-            return new RecordShape(type);
+            return ReplacedShape.of(new RecordShape(type), type);
         } else if (type.isEnum() || type.isSealed()) {
             return new ChoiceShape(type);
         }

@@ -47,6 +47,34 @@ class CodecTest {
         UNSPOKEN
     }
 
+    @Replaces(value = SpokenNumber.class, since = Versions.FIRST)
+    record Spoken(String text) {}
+
+    record SpokenNumber(int number) implements EarlierForm<Spoken> {
+        SpokenNumber(Spoken later) {
+            this(Integer.parseInt(later.text));
+        }
+
+        @Override
+        public Spoken converted() {
+            return new Spoken(Integer.toString(number));
+        }
+    }
+
+    @Replaces(value = UnspokenNumber.class, since = Integer.MAX_VALUE)
+    record Unspoken(String text) {}
+
+    record UnspokenNumber(int number) implements EarlierForm<Unspoken> {
+        UnspokenNumber(Unspoken later) {
+            this(Integer.parseInt(later.text));
+        }
+
+        @Override
+        public Unspoken converted() {
+            return new Unspoken(Integer.toString(number));
+        }
+    }
+
     record Befores(List<Before> all) {}
 
     record Afters(List<After> all) {}
@@ -62,6 +90,19 @@ class CodecTest {
     @Property
     void decodesWhatItEncoded(@ForAll long number) {
         assertThat(CODEC.decode(CODEC.encode(tree(number)))).isEqualTo(tree(number));
+    }
+
+    @Example
+    void aReplacedRecordIsWrittenUntilTheVersionIsSpokenAndReadForGood() {
+        byte[] earlier = Codec.of(Before.class).encode(new Before(7));
+        Codec<Unspoken> unspoken = Codec.of(Unspoken.class);
+        assertThat(unspoken.encode(new Unspoken("7"))).isEqualTo(earlier);
+        assertThatThrownBy(() -> unspoken.encode(new Unspoken("seven")))
+                .hasMessageContaining("Unspoken can't be written");
+
+        Codec<Spoken> spoken = Codec.of(Spoken.class);
+        assertThat(spoken.decode(earlier)).isEqualTo(new Spoken("7"));
+        assertThat(spoken.decode(spoken.encode(new Spoken("seven")))).isEqualTo(new Spoken("seven"));
     }
 
     @Example

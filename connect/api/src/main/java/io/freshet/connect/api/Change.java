@@ -8,10 +8,10 @@ public sealed interface Change {
     /**
      * Whole transactions.
      *
-     * @param ids the upstream's for them, as a {@link Visibility} has them
+     * @param ids the upstream's for them, by which the connector knows them in a {@link Cut} and a {@link RecentLog}
      * @param ends where each one's {@link Edits} end
      * @param upto there is no other up to here
-     * @param mark the last commit that has been decoded, if any has since the last change
+     * @param cursor null if it is as before
      */
     record Transactions(
             long[] positions,
@@ -19,7 +19,7 @@ public sealed interface Change {
             int[] ends,
             byte[] edits,
             long upto,
-            @Nullable Mark mark) implements Change {}
+            @Nullable Cursor cursor) implements Change {}
 
     /** Part of a big transaction. No other comes before its {@link Seal}. */
     record Piece(byte[] edits, long committed) implements Change {}
@@ -45,7 +45,8 @@ public sealed interface Change {
     /** The big transaction on its way deletes all the rows of a table that is one part. */
     record Truncation(long tableId, long committed) implements Change {}
 
-    record Seal(Mark mark) implements Change {}
+    /** Commits the big transaction. */
+    record Seal(long position, int id, Cursor cursor) implements Change {}
 
     /** The tables may not be as the upstream had them, at the positions after the one and up to the other. */
     record Gap(long after, long upto) implements Change {}

@@ -29,7 +29,7 @@ public interface Connection {
     /** Has a batch come as soon as the stream has reached a position, and makes an idle upstream get there. */
     void expedite(long position);
 
-    /** Reads a chunk, beside the stream and other chunks. The answer is {@link Observation.Read} or {@link Observation.Refused}. */
+    /** Reads a chunk, beside the stream and other chunks. The last answer is {@link Observation.Read} or {@link Observation.Refused}. */
     void snapshot(Chunk chunk);
 
     /**

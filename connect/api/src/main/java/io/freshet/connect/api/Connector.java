@@ -1,24 +1,41 @@
 package io.freshet.connect.api;
 
 import io.freshet.plan.Catalog;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
-import java.util.List;
+import io.freshet.source.SourceProbe;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One kind of upstream, as a capture node needs it. */
+/** One kind of upstream. Every process has one of each, among its {@link Connectors}. */
 public interface Connector {
-    /** Starts to watch a source's servers, for as long as this loop leads its log. */
-    Link link(Env loop, PostgresSourceDef source, Host host);
+    /** The word after {@code CREATE SOURCE ... FROM}, in lower case. It is stored, so it never changes. */
+    String kind();
 
-    /** Loads whatever a first takeover would otherwise wait for. It may block. */
-    void rehearse(PostgresSourceDef source);
+    /** The cluster version from which every node has this connector. */
+    int since();
 
-    /** Takes away what a dropped source has left upstream, and says what it could not. It may block. */
-    List<String> remove(PostgresSourceDef source);
+    /** For a gateway's statements. */
+    SourceAdmin admin();
+
+    /** For a capture node: starts to watch a source's servers, for as long as this loop leads its log. */
+    Link link(Env loop, SourceDef source, Host host);
+
+    /** For a capture node: loads whatever a first takeover would otherwise wait for. It may block. */
+    default void rehearse(SourceDef source) {}
+
+    /** For the controller's leader. The probe closes the log when it is closed. A {@link TwoReadings} may do. */
+    SourceProbe probe(Env loop, SourceDef source, CaptureLog log);
+
+    /** Every voter of the controller calls this once for each source, so that its first probe as the leader is quick. */
+    default void rehearseProbe(Env loop, SourceDef source) {}
+
+    /** The first frontier that has every commit up to a position which a client has read from the upstream. */
+    default long frontierOf(long position) {
+        return position;
+    }
 
     /** One source's upstream, during one leadership. It is called on the loop, and never blocks. */
     interface Link {
@@ -32,14 +49,19 @@ public interface Connector {
         /** Reads what the log has kept of the tables. */
         Optional<Description> describe(Origin origin);
 
-        /** A probe's readings wait for a {@link Observation.Batch} that has this ticket, and for the stream to reach a position. */
-        void probe(long ticket, long position);
+        /**
+         * Takes what the source's probe has sent to {@link CaptureLog#judge}. A {@link Observation.Batch} must soon have this ticket or
+         * a later one, and the stream must come as far as the readings.
+         */
+        ProbeReadings probe(long ticket, byte[] readings);
 
         /**
          * Asks the servers now, and tells which of the log's positions they have given up, if any. Any thread may call back, and none
-         * does while that is in doubt.
+         * does while that is in doubt. Those of a {@link Numbering} are never given up.
          */
-        void checkHistory(Consumer<@Nullable ReusedPositions> answer);
+        default void checkHistory(Consumer<@Nullable ReusedPositions> answer) {
+            answer.accept(null);
+        }
 
         /** What has lately been seen of the servers. */
         SourceStatus.Servers servers();

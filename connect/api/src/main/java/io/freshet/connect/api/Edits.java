@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Changes as logical decoding gives them, which is without old rows. They are packed like {@link Changes}, but where
+ * Changes as a stream gives them, which is without old rows. They are packed like {@link Changes}, but where
  * the old row would be there is the old key, or nothing for an insert. The new row may have {@link #UNCHANGED} values.
  */
 public final class Edits {
@@ -28,6 +28,9 @@ public final class Edits {
 
     /** Stands for a value that PostgreSQL keeps out of line, and did not send because the update left it alone. */
     private static final byte[] UNCHANGED = {11, 0, 0, 0, 0};
+
+    /** No {@linkplain Keys key} is a lone NULL. */
+    private static final Slice ANY_ROW = Slice.of(new RowBuilder().addNull());
 
     /** A stored error is only a code and a message. */
     private static final Pattern REFUSED_BYTES = Pattern.compile(" MB, with its (\\d{1,10}) bytes\\. [\\w ]+$");
@@ -44,6 +47,16 @@ public final class Edits {
 
     public static void delete(RowBuilder out, long tableId, Slice key) {
         Changes.append(out, tableId, key, key, null);
+    }
+
+    /** For a stream that doesn't know whether the key has a row: gives it this one, or with null none. The table must have a key. */
+    public static void put(RowBuilder out, long tableId, Slice key, @Nullable Slice row) {
+        Changes.append(out, tableId, key, ANY_ROW, row);
+    }
+
+    /** Whether this is the old key of a {@link #put}. */
+    public static boolean isOfPut(@Nullable Slice oldKey) {
+        return oldKey != null && oldKey.length() == 1 && oldKey.equals(ANY_ROW);
     }
 
     /** Adds the mark of an unchanged value to a row. It is an error value with no bytes, which no real one is. */

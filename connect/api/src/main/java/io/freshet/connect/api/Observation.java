@@ -44,11 +44,19 @@ public sealed interface Observation {
     }
 
     /**
+     * Where a {@link Chunk.KeyRange} ends. It comes before the rows, and the sooner the better, since the next can then be read beside it.
+     *
+     * @param upto the last key that it may have, or null if it has the rest of the segment
+     * @param rowsLeft a guess at how many are beyond that, for the copy's progress
+     */
+    record Bounded(long request, @Nullable KeyBound upto, long rowsLeft) implements Answer {}
+
+    /**
      * A chunk's rows.
      *
      * @param blocks from {@link ChunkRows}
      * @param upto every commit that the read has seen, DDL included, is at or before this position
-     * @param end no row of the range's segment had this address or a higher one
+     * @param end no row of a {@link Chunk.Range}'s segment had this address or a higher one
      */
     record Read(long request, List<RowBlock> blocks, long upto, long end) implements Answer {
         public long rows() {

@@ -3,7 +3,7 @@ package io.freshet.connect.api;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where a log's contents came from. Capture keeps the two arrays for the connector, and never reads them.
+ * Where a log's contents came from. Capture keeps the id and the two arrays for the connector, and never reads them.
  *
  * @param resyncs the source's count of these when its snapshot was taken
  * @param describedAt how far the upstream had come when it last described its tables
@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param history whatever lets the connector prove that an upstream continues the log
  */
 @SuppressWarnings("ArrayRecordComponent") // None is compared.
-public record Origin(Timeline timeline, long resyncs, long describedAt, byte @Nullable [] tables, byte[] history) {
+public record Origin(HistoryId historyId, long resyncs, long describedAt, byte @Nullable [] tables, byte[] history) {
     public Origin with(Description later) {
-        return new Origin(timeline, resyncs, describedAt, later.encode(), history);
+        return new Origin(historyId, resyncs, describedAt, later.encode(), history);
     }
 }

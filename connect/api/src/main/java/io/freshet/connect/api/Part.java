@@ -1,5 +1,6 @@
 package io.freshet.connect.api;
 
+import io.freshet.core.codec.Replaces;
 import java.util.List;
 
 /**
@@ -10,12 +11,18 @@ import java.util.List;
  */
 public record Part(long tag, long content, boolean counted, List<Segment> segments) {
     /**
-     * Where the upstream stores rows. Each has an address from 0 up, which changes only when the stream has a change to the row.
+     * Where the upstream stores rows. Each has an address from 0 up or a key, which changes only when the stream has a change to the row.
      *
      * @param layout changes when rows may have got other addresses all the same, or two may have had one key for a time. A copy that is
      *     under way then starts again.
+     * @param byKey whether its chunks are {@link Chunk.KeyRange}s rather than {@link Chunk.Range}s
      */
-    public record Segment(long id, long layout) {}
+    @Replaces(value = Version6.Segment.class, since = 7)
+    public record Segment(long id, long layout, boolean byKey) {
+        public Segment(long id, long layout) {
+            this(id, layout, false);
+        }
+    }
 
     /** This part, once it has left its table. */
     public Part emptied() {

@@ -2,6 +2,9 @@ package io.freshet.connect.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshet.plan.ServerUrl;
+import io.freshet.plan.SourceDef;
+import io.freshet.plan.SourceOption;
 import io.freshet.runtime.config.ClusterConfig;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
@@ -9,7 +12,9 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
@@ -36,6 +41,31 @@ public final class SealedPasswords {
     /** For another cluster. One that can't be opened did not work before either, and is left for its user to report. */
     public static String reseal(String text, ClusterConfig from, ClusterConfig to) {
         return open(text, from).map(password -> seal(password, to)).orElse(text);
+    }
+
+    /** The source for another cluster, which has a secret of its own. */
+    public static SourceDef reseal(SourceDef source, ClusterConfig from, ClusterConfig to) {
+        return source.with(source.options().stream()
+                .<SourceOption>map(option -> switch (option) {
+                    case SourceOption.Text text -> text;
+                    case SourceOption.Secret(String name, String sealed) ->
+                        new SourceOption.Secret(name, reseal(sealed, from, to));
+                    case SourceOption.Server(String name, ServerUrl url) ->
+                        new SourceOption.Server(name, reseal(url, from, to));
+                })
+                .toList());
+    }
+
+    public static ServerUrl reseal(ServerUrl server, ClusterConfig from, ClusterConfig to) {
+        Map<String, String> parameters = new TreeMap<>(server.parameters());
+        parameters.replaceAll((name, value) -> ServerUrl.isSealed(name) ? reseal(value, from, to) : value);
+        return new ServerUrl(
+                server.host(),
+                server.port(),
+                server.database(),
+                server.user(),
+                reseal(server.sealedPassword(), from, to),
+                parameters);
     }
 
     public static String seal(String password, ClusterConfig config) {

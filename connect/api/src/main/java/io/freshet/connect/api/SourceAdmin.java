@@ -1,8 +1,10 @@
 package io.freshet.connect.api;
 
 import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.plan.CatalogChange;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
+import io.freshet.plan.SourceDef;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -14,38 +16,36 @@ public interface SourceAdmin {
     record Outcome(List<CatalogChange> changes, List<String> notices) {}
 
     /** Given the source as it has become, {@code leave} cleans up the servers that it has left, and says what could not be. */
-    record Move(Outcome outcome, Function<PostgresSourceDef, List<String>> leave) {}
+    record Move(Outcome outcome, Function<SourceDef, List<String>> leave) {}
 
-    /**
-     * The URLs that a statement gives.
-     *
-     * @param unlimitedSlots whether it accepts a server whose disk the source could fill
-     */
-    record Listing(String primary, List<String> standbys, boolean unlimitedSlots) {}
+    /** Checks the options and the servers, and defines the source with any tables that it has. It changes nothing on them. */
+    Outcome create(long id, String name, GivenOptions options);
 
-    /** Checks the servers, and describes the publication's tables. It changes nothing on them. */
-    Outcome create(long id, String name, Listing servers, String publication);
-
-    /** Checks other servers for the source. */
-    Move move(PostgresSourceDef source, Listing servers);
+    /** Likewise for {@code ALTER SOURCE ... SET}. */
+    Move alter(SourceDef source, GivenOptions options);
 
     /** Takes away what a dropped source has left upstream, and says what could not be. */
-    List<String> remove(PostgresSourceDef source);
+    List<String> remove(SourceDef source);
 
     /**
      * Installs or removes the hold on the primary, and gives notices.
      *
      * @param owner the URL of a role that may do so, for this once; null for the source's own
      */
-    List<String> setHold(PostgresSourceDef source, @Nullable String owner, boolean installed);
+    default List<String> setHold(SourceDef source, @Nullable String owner, boolean installed) {
+        throw new SqlException(
+                SqlState.FEATURE_NOT_SUPPORTED, "a source of the kind \"" + source.kind() + "\" has no hold");
+    }
 
     /**
      * What the names mean on the primary now. If several servers say that they are one, all must agree.
      *
      * @param servers those that may be the primary
      */
-    UsedNames.Verdict check(UsedNames names, List<PostgresSourceDef.Server> servers);
+    UsedNames.Verdict check(UsedNames names, List<ServerUrl> servers);
 
     /** The time zone of the database's clients that choose none, if a server answers. */
-    Optional<String> defaultZone(PostgresSourceDef source);
+    default Optional<String> defaultZone(SourceDef source) {
+        return Optional.empty();
+    }
 }

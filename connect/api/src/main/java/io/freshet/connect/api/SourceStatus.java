@@ -1,7 +1,7 @@
 package io.freshet.connect.api;
 
 import io.freshet.core.codec.Tag;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -60,10 +60,9 @@ public record SourceStatus(
     }
 
     /**
-     * The server that takes the commits.
+     * The server that takes the commits, or one of several that do.
      *
      * @param position how far it had flushed its log when it last answered
      */
-    public record Primary(
-            PostgresSourceDef.Server server, Timeline timeline, long position, boolean hasHold, boolean answers) {}
+    public record Primary(ServerUrl server, HistoryId historyId, long position, boolean hasHold, boolean answers) {}
 }

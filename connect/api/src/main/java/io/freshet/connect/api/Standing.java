@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param invalid why the log takes no more changes, if it doesn't. It needs a new snapshot, unless one table is to blame.
  * @param widestRows for each table, the size of the biggest row that it has had
  * @param misfitTable the table to blame, which needs a new copy
- * @param mark the last commit that was decoded since the snapshot, whether or not it changed a table here
+ * @param cursor the last that the stream has given since the snapshot began
  * @param stop why nothing more is to be taken until an operator asks for a new snapshot
  */
 public record Standing(
@@ -22,7 +22,7 @@ public record Standing(
         @Nullable String invalid,
         Map<Long, Integer> widestRows,
         @Nullable Long misfitTable,
-        @Nullable Mark mark,
+        @Nullable Cursor cursor,
         @Nullable String stop) {
     public static final Standing EMPTY = new Standing(0, 0, null, null, Map.of(), null, null, null);
 
@@ -31,11 +31,6 @@ public record Standing(
      * command may come to.
      */
     public static final int MOST_CHANGE_BYTES = 16 << 20;
-
-    /** Where the last commit that was taken ends, or else the snapshot. */
-    public long lastDecoded() {
-        return Math.max(lastCommit, mark == null ? 0 : mark.end());
-    }
 
     public int widestRow(long tableId) {
         return widestRows.getOrDefault(tableId, 0);

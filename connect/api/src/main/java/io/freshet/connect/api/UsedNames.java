@@ -8,12 +8,11 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.FollowedTables;
 import io.freshet.plan.InlinedDef;
-import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.Reference;
+import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.access.RoleChange;
-import io.freshet.sql.bound.Bound;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -29,7 +28,7 @@ import java.util.stream.Stream;
  */
 public record UsedNames(
         Catalog catalog,
-        PostgresSourceDef source,
+        SourceDef source,
         Use use,
         List<TableDef> tables,
         List<TableDef> named,
@@ -43,6 +42,14 @@ public record UsedNames(
         /** Their names, and their columns with their types. */
         COLUMNS
     }
+
+    /**
+     * A statement that changes the catalog, once it is bound.
+     *
+     * @param namedTables the followed tables that its text names
+     * @param namedEnums likewise
+     */
+    public record Statement(List<CatalogChange> changes, List<TableDef> namedTables, List<Enumeration> namedEnums) {}
 
     /** What a primary makes of the names. */
     public sealed interface Verdict {
@@ -59,7 +66,7 @@ public record UsedNames(
     }
 
     /** For each source that the statement uses. Its first such change tells: any others are for more roles, or the view's readers. */
-    public static List<UsedNames> of(Bound.Define statement, Catalog catalog) {
+    public static List<UsedNames> of(Statement statement, Catalog catalog) {
         return catalog.followed().stream()
                 .flatMap(source -> statement.changes().stream()
                         .flatMap(change -> switch (change) {
@@ -78,8 +85,7 @@ public record UsedNames(
                 .toList();
     }
 
-    private static UsedNames ofView(
-            Bound.Define statement, List<Reference> meanings, Catalog catalog, PostgresSourceDef source) {
+    private static UsedNames ofView(Statement statement, List<Reference> meanings, Catalog catalog, SourceDef source) {
         List<TableDef> named = namedIn(statement, source);
         List<Enumeration> used = enumsIn(meanings.stream()
                 .flatMap(reference -> reference.columns().stream())
@@ -99,7 +105,7 @@ public record UsedNames(
     }
 
     private static UsedNames ofPrivileges(
-            Bound.Define statement, RoleChange.SetPrivileges set, Catalog catalog, PostgresSourceDef source) {
+            Statement statement, RoleChange.SetPrivileges set, Catalog catalog, SourceDef source) {
         List<TableDef> named = namedIn(statement, source);
         List<TableDef> tables = set.relations().stream()
                 .flatMap(relation -> catalog.tableOfRelation(relation).stream())
@@ -109,7 +115,7 @@ public record UsedNames(
                 catalog, source, named.isEmpty() ? Use.MEMBERS : Use.NAMES, tables, named, List.of(), List.of());
     }
 
-    private static List<TableDef> namedIn(Bound.Define statement, PostgresSourceDef source) {
+    private static List<TableDef> namedIn(Statement statement, SourceDef source) {
         return statement.namedTables().stream()
                 .filter(table -> table.source().equals(source.name()))
                 .toList();
@@ -144,7 +150,7 @@ public record UsedNames(
         Stream.concat(tables.stream().filter(now::isAltered), added).findFirst().ifPresent(table -> {
             throw new SqlException(
                     SqlState.UNDEFINED_TABLE,
-                    "table " + table.qualifiedName() + " was altered in PostgreSQL as the statement ran");
+                    "table " + table.qualifiedName() + " was altered in its source as the statement ran");
         });
     }
 }

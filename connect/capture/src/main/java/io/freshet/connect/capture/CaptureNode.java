@@ -1,13 +1,13 @@
 package io.freshet.connect.capture;
 
-import io.freshet.connect.api.Connector;
+import io.freshet.connect.api.Connectors;
 import io.freshet.connect.capture.follow.FrozenViews;
 import io.freshet.connect.capture.follow.SourceFollower;
 import io.freshet.connect.capture.log.Feeder;
 import io.freshet.connect.capture.log.Intake;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.plan.Catalog;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.ForwardingEnv;
 import io.freshet.runtime.Node;
@@ -37,7 +37,7 @@ public final class CaptureNode implements Node {
     private final Env env;
     private final ControllerClient controller;
     private final RevocationSettler revocations;
-    private final Connector connector;
+    private final Connectors connectors;
     private final FrozenViews stores;
     private final Map<Long, HostedSource> hosted = new ConcurrentSkipListMap<>();
     /** The names of the sources that are not hosted for lack of disk, by id. */
@@ -51,9 +51,9 @@ public final class CaptureNode implements Node {
 
     private boolean untidy = true;
 
-    private CaptureNode(Env env, Connector connector) {
+    private CaptureNode(Env env, Connectors connectors) {
         this.env = env;
-        this.connector = connector;
+        this.connectors = connectors;
         this.stores = new FrozenViews(env);
         this.room = new OpeningRoom(
                 env.disk(),
@@ -68,8 +68,8 @@ public final class CaptureNode implements Node {
         env.every(TIDY_DELAY, this::tidy);
     }
 
-    public static Node start(Env env, Connector connector) {
-        return new CaptureNode(env, connector);
+    public static Node start(Env env, Connectors connectors) {
+        return new CaptureNode(env, connectors);
     }
 
     /** Whether a node says that it has left a source unopened. */
@@ -102,7 +102,7 @@ public final class CaptureNode implements Node {
     private void onCatalog(Catalog catalog) {
         revocations.wake();
         for (HostedSource each : List.copyOf(hosted.values())) {
-            PostgresSourceDef source = each.source();
+            SourceDef source = each.source();
             if (catalog.followed().stream().noneMatch(listed -> listed.id() == source.id())) {
                 LOG.info("Source {} has been dropped", source.name());
                 hosted.remove(source.id());
@@ -118,27 +118,26 @@ public final class CaptureNode implements Node {
             }
         }
         if (unopened.keySet()
-                .retainAll(
-                        catalog.followed().stream().map(PostgresSourceDef::id).toList())) {
+                .retainAll(catalog.followed().stream().map(SourceDef::id).toList())) {
             untidy = true;
             room.forgetScratch();
         }
-        for (PostgresSourceDef source : catalog.followed()) {
+        for (SourceDef source : catalog.followed()) {
             HostedSource known = hosted.get(source.id());
             if (known != null) {
                 known.redefine(source);
-            } else if (source.held() == null && leaving == 0 && hasRoomToOpen(source)) {
+            } else if (!source.held() && leaving == 0 && hasRoomToOpen(source)) {
                 hosted.put(source.id(), new HostedSource(new SharedMemory(), source, this::follow));
-                env.offload(() -> connector.rehearse(source), () -> {});
+                env.offload(() -> connectors.of(source).rehearse(source), () -> {});
             }
         }
     }
 
-    private Feeder follow(Env loop, PostgresSourceDef source, Intake intake) {
-        return new SourceFollower(loop, source, intake, connector, controller, stores, this::shortage);
+    private Feeder follow(Env loop, SourceDef source, Intake intake) {
+        return new SourceFollower(loop, source, intake, connectors.of(source), controller, stores, this::shortage);
     }
 
-    private boolean hasRoomToOpen(PostgresSourceDef source) {
+    private boolean hasRoomToOpen(SourceDef source) {
         if (room.suffices(SourceEnv.bytesOf(env.disk(), source))) {
             unopened.remove(source.id());
             return true;
@@ -150,10 +149,10 @@ public final class CaptureNode implements Node {
     }
 
     /** The gateway has done this, unless it failed, or a slot was being made just then. */
-    private void removeFromServers(PostgresSourceDef source) {
+    private void removeFromServers(SourceDef source) {
         whenConfirmed(catalog -> {
             if (catalog.followed().stream().noneMatch(listed -> listed.id() == source.id())) {
-                env.offload(() -> connector.remove(source), left -> left.forEach(LOG::warn));
+                env.offload(() -> connectors.of(source).admin().remove(source), left -> left.forEach(LOG::warn));
             }
         });
     }
@@ -185,7 +184,7 @@ public final class CaptureNode implements Node {
         }
         return bytes <= maxRowBytes
                 ? null
-                : "the capture nodes have no room: the rows of all PostgreSQL sources may take " + (maxRowBytes >> 20)
+                : "the capture nodes have no room: the rows of all followed sources may take " + (maxRowBytes >> 20)
                         + " MB. Raise postgres.data_bytes, or publish less";
     }
 

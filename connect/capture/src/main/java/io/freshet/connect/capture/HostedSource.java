@@ -4,7 +4,7 @@ import io.freshet.connect.capture.log.CaptureVoter;
 import io.freshet.connect.capture.log.Feeder;
 import io.freshet.connect.capture.log.Intake;
 import io.freshet.core.Check;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
@@ -18,20 +18,20 @@ final class HostedSource {
 
     /** Makes what feeds a source's log while this node leads it. */
     interface Feeders {
-        Feeder start(Env loop, PostgresSourceDef source, Intake intake);
+        Feeder start(Env loop, SourceDef source, Intake intake);
     }
 
     private final Feeders feeders;
     private final SourceEnv voterLoop;
     private final @Nullable SourceEnv replicaLoop;
-    private PostgresSourceDef source;
+    private SourceDef source;
     private volatile NodeStatus status = new NodeStatus(false, false, 0, "starting");
     private volatile long rowBytes;
     // These belong to the guests' loops.
     private @Nullable CaptureVoter voter;
     private @Nullable Node replica;
 
-    HostedSource(Env node, PostgresSourceDef source, Feeders feeders) {
+    HostedSource(Env node, SourceDef source, Feeders feeders) {
         this.source = source;
         this.feeders = feeders;
         this.voterLoop = SourceEnv.voter(node, source);
@@ -53,7 +53,7 @@ final class HostedSource {
         }
     }
 
-    PostgresSourceDef source() {
+    SourceDef source() {
         return source;
     }
 
@@ -66,7 +66,7 @@ final class HostedSource {
         return rowBytes;
     }
 
-    void redefine(PostgresSourceDef latest) {
+    void redefine(SourceDef latest) {
         if (!latest.equals(source)) {
             source = latest;
             voterLoop.execute(() ->

@@ -3,7 +3,7 @@ package io.freshet.connect.capture;
 import io.freshet.connect.capture.log.CaptureProtocol;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.core.storage.ScratchFile;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.ForwardingEnv;
 import io.freshet.runtime.config.ClusterConfig;
@@ -45,11 +45,11 @@ final class SourceEnv extends ForwardingEnv {
         this.files = new OwnFiles(loop.disk(), prefix);
     }
 
-    static SourceEnv voter(Env node, PostgresSourceDef source) {
+    static SourceEnv voter(Env node, SourceDef source) {
         return new SourceEnv(node, loopOf(node, source, "voter"), node.self(), prefixOf(source) + "voter" + SEPARATOR);
     }
 
-    static SourceEnv replica(Env node, PostgresSourceDef source) {
+    static SourceEnv replica(Env node, SourceDef source) {
         NodeSpec host = node.self();
         NodeSpec self = new NodeSpec(
                 host.name(),
@@ -68,7 +68,7 @@ final class SourceEnv extends ForwardingEnv {
     }
 
     /** Deletes the files of every source but these. */
-    static void deleteFilesExcept(Disk disk, Collection<PostgresSourceDef> kept) {
+    static void deleteFilesExcept(Disk disk, Collection<SourceDef> kept) {
         for (String file : disk.list(FOLDER)) {
             if (kept.stream().noneMatch(source -> file.startsWith(prefixOf(source)))) {
                 disk.delete(FOLDER + "/" + file);
@@ -77,7 +77,7 @@ final class SourceEnv extends ForwardingEnv {
     }
 
     /** What a source's files take. */
-    static long bytesOf(Disk disk, PostgresSourceDef source) {
+    static long bytesOf(Disk disk, SourceDef source) {
         long bytes = 0;
         for (String name : disk.list(FOLDER)) {
             if (name.startsWith(prefixOf(source))) {
@@ -147,7 +147,7 @@ final class SourceEnv extends ForwardingEnv {
     }
 
     /** Readers know a source only by its name. All else goes by its id, which a later source of that name won't have. */
-    private static Env loopOf(Env node, PostgresSourceDef source, String job) {
+    private static Env loopOf(Env node, SourceDef source, String job) {
         return withInstances(
                 node.fork(source.name() + "-" + job),
                 protocol -> protocol.equals(ReadProtocol.PROTOCOL) || protocol.equals(ReadProtocol.PUSH)
@@ -155,7 +155,7 @@ final class SourceEnv extends ForwardingEnv {
                         : CaptureProtocol.instanceOf(source));
     }
 
-    private static String prefixOf(PostgresSourceDef source) {
+    private static String prefixOf(SourceDef source) {
         return CaptureProtocol.instanceOf(source) + SEPARATOR;
     }
 

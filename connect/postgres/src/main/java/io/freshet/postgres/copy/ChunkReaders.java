@@ -4,7 +4,7 @@ import io.freshet.connect.api.Chunk;
 import io.freshet.connect.api.Observation;
 import io.freshet.connect.api.Part;
 import io.freshet.core.Check;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.server.Layout;
 import io.freshet.postgres.server.Sessions;
@@ -32,7 +32,7 @@ public final class ChunkReaders implements AutoCloseable {
     }
 
     private final Sessions sessions;
-    private final PostgresSourceDef.Server server;
+    private final ServerUrl server;
     private final Consumer<Observation.Answer> answers;
     private final Executor parsers;
     private final Writers writers;
@@ -45,11 +45,7 @@ public final class ChunkReaders implements AutoCloseable {
     private final Map<Long, ExecutorService> pinned = new ConcurrentHashMap<>();
 
     /** The caller closes the sessions. */
-    public ChunkReaders(
-            Sessions sessions,
-            PostgresSourceDef.Server server,
-            Executor parsers,
-            Consumer<Observation.Answer> answers) {
+    public ChunkReaders(Sessions sessions, ServerUrl server, Executor parsers, Consumer<Observation.Answer> answers) {
         this.parsers = parsers;
         this.sessions = sessions;
         this.server = server;

@@ -155,6 +155,7 @@ final class ChunkSession implements AutoCloseable {
             List<String> key = table.keyOf(oid);
             String condition = found.filter() + " AND "
                     + switch (chunk.rows()) {
+                        case Chunk.KeyRange _ -> throw new IllegalArgumentException("no segment is read by key");
                         case Chunk.Range range ->
                             "ctid >= " + found.tupleId(range.from()) + " AND ctid < " + found.tupleId(range.to());
                         case Chunk.Named named ->

@@ -1,7 +1,7 @@
 package io.freshet.postgres.copy;
 
 import io.freshet.connect.api.Cut;
-import io.freshet.connect.api.Visibility;
+import io.freshet.postgres.server.Visibility;
 
 /**
  * What a transaction's snapshot sees. A standby's lists no running transaction, so between its lowest and its next id only

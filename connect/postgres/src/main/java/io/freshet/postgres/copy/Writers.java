@@ -1,6 +1,6 @@
 package io.freshet.postgres.copy;
 
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.WalFiles;
@@ -40,11 +40,11 @@ final class Writers {
     private record Writer(String name, WalFiles.Transaction transaction) {}
 
     private final Sessions sessions;
-    private final PostgresSourceDef.Server server;
+    private final ServerUrl server;
     private final Map<List<Long>, Awaited> awaited = new ConcurrentHashMap<>();
     private final Map<Long, Long> joinedAfter = new ConcurrentHashMap<>();
 
-    Writers(Sessions sessions, PostgresSourceDef.Server server) {
+    Writers(Sessions sessions, ServerUrl server) {
         this.sessions = sessions;
         this.server = server;
     }

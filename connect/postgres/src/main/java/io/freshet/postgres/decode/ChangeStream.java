@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.freshet.connect.api.Standing;
 import io.freshet.core.SqlState;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
 import io.freshet.postgres.server.CodePage;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
@@ -62,7 +62,7 @@ public final class ChangeStream implements AutoCloseable {
             Outbox outbox,
             Supplier<Standing> log,
             Sessions sessions,
-            PostgresSourceDef.Server server,
+            ServerUrl server,
             Supplier<BlockFile> files,
             Streaming streaming) {}
 

@@ -1,12 +1,12 @@
 package io.freshet.postgres.decode;
 
 import io.freshet.connect.api.Edits;
-import io.freshet.connect.api.Mark;
 import io.freshet.connect.api.Standing;
 import io.freshet.core.Check;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
 import io.freshet.postgres.server.CodePage;
+import io.freshet.postgres.server.Mark;
 import io.freshet.source.log.Changes;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.freshet.connect.api.Keys;
 import io.freshet.core.Check;
 import io.freshet.core.row.RowBuilder;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
 import io.freshet.postgres.server.LeaderMark;
 import io.freshet.postgres.server.Publication;
 import io.freshet.postgres.server.Session;
@@ -47,14 +47,14 @@ final class EnteringRows {
     }
 
     private final Sessions sessions;
-    private final PostgresSourceDef.Server server;
+    private final ServerUrl server;
     private final Pulse pulse;
     private @Nullable Session session;
     private @Nullable VisibleEnd end;
     private long restedAtNanos = System.nanoTime();
 
     /** The caller closes the sessions. */
-    EnteringRows(Sessions sessions, PostgresSourceDef.Server server, Pulse pulse) {
+    EnteringRows(Sessions sessions, ServerUrl server, Pulse pulse) {
         this.sessions = sessions;
         this.server = server;
         this.pulse = pulse;

@@ -1,9 +1,9 @@
 package io.freshet.postgres.decode;
 
 import io.freshet.connect.api.Change;
-import io.freshet.connect.api.Mark;
 import io.freshet.connect.api.Standing;
 import io.freshet.core.row.RowBuilder;
+import io.freshet.postgres.server.Mark;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
@@ -261,7 +261,12 @@ public final class Outbox {
     private void closeCommits() {
         if (decoded > itemised) {
             items.add(new Whole(new Change.Transactions(
-                    positions.toLongArray(), xids.toIntArray(), ends.toIntArray(), edits.toBytes(), decoded, mark)));
+                    positions.toLongArray(),
+                    xids.toIntArray(),
+                    ends.toIntArray(),
+                    edits.toBytes(),
+                    decoded,
+                    mark == null ? null : mark.toCursor())));
             mark = null;
             itemised = decoded;
             positions.clear();

@@ -1,7 +1,7 @@
 package io.freshet.postgres.decode;
 
-import io.freshet.connect.api.Mark;
 import io.freshet.connect.api.Standing;
+import io.freshet.postgres.server.Mark;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -29,8 +29,8 @@ public final class Overlap {
 
     public Overlap(Standing log) {
         this.head = log.head();
-        this.mark = log.mark();
-        this.lastCommit = log.lastDecoded();
+        this.mark = Mark.of(log);
+        this.lastCommit = Mark.lastDecoded(log);
     }
 
     /** Returns false if decoding has not passed the log's head after this long. */

@@ -1,6 +1,6 @@
 package io.freshet.postgres.decode;
 
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -31,12 +31,12 @@ final class SavepointOutcomes implements Reassembly.Outcomes {
     private record Outcome(int xid, @Nullable String status) {}
 
     private final Sessions sessions;
-    private final PostgresSourceDef.Server server;
+    private final ServerUrl server;
     private final EnteringRows.Pulse pulse;
     private @Nullable Session session;
 
     /** The caller closes the sessions. */
-    SavepointOutcomes(Sessions sessions, PostgresSourceDef.Server server, EnteringRows.Pulse pulse) {
+    SavepointOutcomes(Sessions sessions, ServerUrl server, EnteringRows.Pulse pulse) {
         this.sessions = sessions;
         this.server = server;
         this.pulse = pulse;

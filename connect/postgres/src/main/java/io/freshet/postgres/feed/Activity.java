@@ -1,6 +1,6 @@
 package io.freshet.postgres.feed;
 
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
 import io.freshet.postgres.server.Sessions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** What the present connection is doing, for other threads to see. */
 final class Activity {
     /** The server that is being followed, and the sessions with it. */
-    record Reading(PostgresSourceDef.Server server, Sessions sessions) {}
+    record Reading(ServerUrl server, Sessions sessions) {}
 
     volatile @Nullable Reading reading;
     volatile boolean streaming;
@@ -19,12 +19,13 @@ final class Activity {
     int triesSinceStreaming;
 
     /** Null while no changes are coming. */
-    PostgresSourceDef.@Nullable Server streamingFrom() {
+    @Nullable
+    ServerUrl streamingFrom() {
         Reading now = reading;
         return now != null && streaming ? now.server() : null;
     }
 
-    void onLost(PostgresSourceDef.Server server) {
+    void onLost(ServerUrl server) {
         Reading now = reading;
         if (now != null && now.server().equals(server)) {
             now.sessions().close();

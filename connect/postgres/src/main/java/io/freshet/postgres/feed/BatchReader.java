@@ -2,11 +2,10 @@ package io.freshet.postgres.feed;
 
 import io.freshet.connect.api.Change;
 import io.freshet.connect.api.Confidential;
-import io.freshet.connect.api.Mark;
 import io.freshet.connect.api.Observation;
 import io.freshet.connect.api.Stall;
-import io.freshet.connect.api.Timeline;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
+import io.freshet.plan.SourceDef;
 import io.freshet.postgres.copy.ChunkReaders;
 import io.freshet.postgres.decode.ChangeStream;
 import io.freshet.postgres.decode.Followed;
@@ -15,8 +14,10 @@ import io.freshet.postgres.server.CatalogWatch;
 import io.freshet.postgres.server.Histories;
 import io.freshet.postgres.server.History;
 import io.freshet.postgres.server.Layout;
+import io.freshet.postgres.server.Mark;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
+import io.freshet.postgres.server.Timeline;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -52,7 +53,7 @@ final class BatchReader {
     private static final String TOO_LONG_TO_SEND = "invalid memory alloc request size";
 
     private final Workbench bench;
-    private final PostgresSourceDef.Server server;
+    private final ServerUrl server;
     private final Session control;
     private final PendingDdl pending;
     private final CatalogWatch watch;
@@ -92,7 +93,7 @@ final class BatchReader {
     }
 
     /** Throws whatever has ended the stream. */
-    static void check(ChangeStream stream, PostgresSourceDef source) throws SQLException, Stall {
+    static void check(ChangeStream stream, SourceDef source) throws SQLException, Stall {
         try {
             stream.check();
         } catch (SQLException e) {
@@ -191,7 +192,7 @@ final class BatchReader {
             case Outbox.Whole(Change.Transactions commits) -> Stream.of(commits);
             case Outbox.Piece(byte[] edits, long committed) -> Stream.of(new Change.Piece(edits, committed));
             case Outbox.Drafting(Change change) -> Stream.of(change);
-            case Outbox.Seal(Mark mark) -> Stream.of(new Change.Seal(mark));
+            case Outbox.Seal(Mark mark) -> Stream.of(mark.toSeal());
             case Outbox.Truncation(long tableId, long committed, long _) ->
                 Stream.of(new Change.Truncation(tableId, committed));
             case Outbox.Gap(long after, long upto) -> Stream.of(new Change.Gap(after, upto));

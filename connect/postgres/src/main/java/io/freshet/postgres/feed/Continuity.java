@@ -1,12 +1,12 @@
 package io.freshet.postgres.feed;
 
 import io.freshet.connect.api.Confidential;
-import io.freshet.connect.api.Mark;
 import io.freshet.connect.api.Stall;
 import io.freshet.connect.api.Standing;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
+import io.freshet.postgres.server.Mark;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
@@ -36,7 +36,7 @@ final class Continuity {
 
     private final Workbench bench;
     private final Sessions sessions;
-    private final PostgresSourceDef.Server server;
+    private final ServerUrl server;
     private final LogComparer logs;
 
     /** The runs of primaries whose log files have been searched. */
@@ -48,7 +48,7 @@ final class Continuity {
     private List<Sighting> followed = List.of();
 
     /** @param server the one that is read */
-    Continuity(Workbench bench, Sessions sessions, PostgresSourceDef.Server server) {
+    Continuity(Workbench bench, Sessions sessions, ServerUrl server) {
         this.bench = bench;
         this.sessions = sessions;
         this.server = server;
@@ -262,11 +262,11 @@ final class Continuity {
     /** Throws if it is known not to have that, or the DDL that has been shown since. */
     private boolean hasLastCommit(Sighting seen, Standing log) throws SQLException, Stall {
         hasAlterations(seen, log);
-        Mark mark = log.mark();
+        Mark mark = Mark.of(log);
         Session session = sessions.openForReplication(seen.server(), PATIENCE);
         try {
             session.requireRun(seen.startedAt());
-            if (session.position() < log.lastDecoded()) {
+            if (session.position() < Mark.lastDecoded(log)) {
                 if (seen.standby()) {
                     return false;
                 }
@@ -286,6 +286,6 @@ final class Continuity {
 
     /** Where the last commit ends that the log has taken, or the last DDL that views may have shown. */
     private static long lastTaken(Standing log) {
-        return Math.max(log.lastDecoded(), TableMapping.lastShownIn(log));
+        return Math.max(Mark.lastDecoded(log), TableMapping.lastShownIn(log));
     }
 }

@@ -3,7 +3,7 @@ package io.freshet.postgres.feed;
 import io.freshet.connect.api.Observation;
 import io.freshet.connect.api.Origin;
 import io.freshet.core.Check;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import io.freshet.plan.Upstream;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.decode.Outbox;
@@ -155,7 +155,7 @@ final class Describer {
                 }
             }
         }
-        PostgresSourceDef source = bench.source();
+        SourceDef source = bench.source();
         Schema schema = Schema.byIdentity(
                 source, ledger, TableNames.of(ledger, bench.host().catalog(), source.name()));
         Map<Long, Followed> before = ledger.tables().stream().collect(Collectors.toMap(Followed::id, table -> table));

@@ -7,13 +7,15 @@ import io.freshet.connect.api.Stall;
 import io.freshet.connect.api.Standing;
 import io.freshet.core.Check;
 import io.freshet.plan.Catalog;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
+import io.freshet.plan.SourceDef;
 import io.freshet.postgres.copy.ChunkReaders;
 import io.freshet.postgres.decode.ChangeStream;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.decode.Overlap;
 import io.freshet.postgres.server.CatalogWatch;
 import io.freshet.postgres.server.Layout;
+import io.freshet.postgres.server.PostgresSourceOptions;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
@@ -37,10 +39,10 @@ final class Follower implements AutoCloseable {
     private static final Duration POLL = Duration.ofMillis(20);
 
     private final Workbench bench;
-    private final PostgresSourceDef source;
+    private final SourceDef source;
     private final Sessions sessions;
     private final Sighting chosen;
-    private final PostgresSourceDef.Server server;
+    private final ServerUrl server;
     private final Continuity continuity;
     private final Session control;
     private final CatalogWatch watch;
@@ -61,7 +63,7 @@ final class Follower implements AutoCloseable {
         sessions.pin(server, chosen.startedAt());
         this.continuity = new Continuity(bench, sessions, server);
         this.control = sessions.openForReplication(server, TIMEOUT);
-        this.watch = new CatalogWatch(control, source.publication());
+        this.watch = new CatalogWatch(control, PostgresSourceOptions.publicationOf(source));
         this.pending = new PendingDdl(sessions, server, control);
         this.chunks = new ChunkReaders(
                 sessions, server, task -> bench.env().pool().execute(Pool.Priority.BULK, task), answers);
@@ -138,7 +140,7 @@ final class Follower implements AutoCloseable {
         ChangeStream changes = new ChangeStream(
                 reading,
                 bench.slot(),
-                source.publication(),
+                PostgresSourceOptions.publicationOf(source),
                 new ChangeStream.Job(
                         overlap, bench.outbox(), bench::log, sessions, server, bench::newFile, bench.streaming()));
         stream = changes;

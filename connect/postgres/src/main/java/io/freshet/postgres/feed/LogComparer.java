@@ -1,6 +1,6 @@
 package io.freshet.postgres.feed;
 
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.WalFiles;
@@ -35,9 +35,9 @@ final class LogComparer {
     private final Servers servers;
 
     /** What a server that lags is yet to be compared with, which the other may have recycled by then. */
-    private final Map<PostgresSourceDef.Server, Sample> awaited = new HashMap<>();
+    private final Map<ServerUrl, Sample> awaited = new HashMap<>();
 
-    private final Map<PostgresSourceDef.Server, Rest> rests = new HashMap<>();
+    private final Map<ServerUrl, Rest> rests = new HashMap<>();
 
     LogComparer(Sessions sessions, Servers servers) {
         this.sessions = sessions;

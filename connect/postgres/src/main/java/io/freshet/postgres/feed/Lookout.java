@@ -1,8 +1,7 @@
 package io.freshet.postgres.feed;
 
 import io.freshet.connect.api.Confidential;
-import io.freshet.connect.api.Timeline;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
 import io.freshet.postgres.server.AddressWatch;
 import io.freshet.postgres.server.Histories;
 import io.freshet.postgres.server.History;
@@ -12,6 +11,7 @@ import io.freshet.postgres.server.Prerequisites;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
+import io.freshet.postgres.server.Timeline;
 import java.net.NoRouteToHostException;
 import java.net.SocketTimeoutException;
 import java.sql.SQLException;
@@ -30,7 +30,7 @@ final class Lookout {
     /** A leader that has been replaced can open more sessions before it hears of that. */
     private static final Duration SWEEP_PERIOD = Duration.ofSeconds(10);
 
-    private final PostgresSourceDef.Server server;
+    private final ServerUrl server;
     private final Sessions sessions;
     private final Slot slot;
     private final LeaderMark mark;
@@ -46,13 +46,7 @@ final class Lookout {
     private long sweepAtNanos = System.nanoTime();
 
     /** @param onLost called when the address moves or the session breaks, unless the server is shutting down and will end the others itself */
-    Lookout(
-            PostgresSourceDef.Server server,
-            Sessions sessions,
-            Slot slot,
-            LeaderMark mark,
-            Hold hold,
-            Runnable onLost) {
+    Lookout(ServerUrl server, Sessions sessions, Slot slot, LeaderMark mark, Hold hold, Runnable onLost) {
         this.server = server;
         this.sessions = sessions;
         this.slot = slot;

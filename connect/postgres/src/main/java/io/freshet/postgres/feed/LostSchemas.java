@@ -2,8 +2,8 @@ package io.freshet.postgres.feed;
 
 import io.freshet.core.Hashing;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.Reference;
+import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.postgres.server.Layout;
 import io.freshet.postgres.server.Session;
@@ -20,13 +20,13 @@ import java.util.stream.Stream;
  * server's table can be recognized for as long as it has that.
  */
 final class LostSchemas {
-    private final PostgresSourceDef source;
+    private final SourceDef source;
     private final List<TableDef> known;
     private final Layout layout;
     private final Map<String, List<Layout.Table>> byName = new HashMap<>();
     private final Map<Long, Layout.Table> byIdentity = new HashMap<>();
 
-    LostSchemas(PostgresSourceDef source, List<TableDef> known, Layout layout) {
+    LostSchemas(SourceDef source, List<TableDef> known, Layout layout) {
         this.source = source;
         this.known = known.stream().filter(table -> table.sqlName() == null).toList();
         this.layout = layout;

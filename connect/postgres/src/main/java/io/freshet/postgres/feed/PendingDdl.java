@@ -1,6 +1,6 @@
 package io.freshet.postgres.feed;
 
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.WalFiles;
@@ -40,12 +40,12 @@ final class PendingDdl {
     private record Tail(Session session, WalFiles log) {}
 
     private final Sessions sessions;
-    private final PostgresSourceDef.Server server;
+    private final ServerUrl server;
     private final Session control;
     private @Nullable Tail tail;
 
     /** The caller closes the sessions. */
-    PendingDdl(Sessions sessions, PostgresSourceDef.Server server, Session control) {
+    PendingDdl(Sessions sessions, ServerUrl server, Session control) {
         this.sessions = sessions;
         this.server = server;
         this.control = control;
@@ -55,7 +55,7 @@ final class PendingDdl {
         return sessions;
     }
 
-    PostgresSourceDef.Server server() {
+    ServerUrl server() {
         return server;
     }
 

@@ -5,13 +5,16 @@ import io.freshet.connect.api.Connector;
 import io.freshet.connect.api.Description;
 import io.freshet.connect.api.Observation;
 import io.freshet.connect.api.Origin;
+import io.freshet.connect.api.ProbeReadings;
 import io.freshet.connect.api.ReusedPositions;
 import io.freshet.connect.api.SourceStatus;
 import io.freshet.connect.api.Standing;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
+import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.BlockFile;
 import io.freshet.postgres.decode.Outbox;
 import io.freshet.postgres.decode.Streaming;
+import io.freshet.postgres.probe.PrimaryReadings;
 import io.freshet.postgres.server.Hold;
 import io.freshet.postgres.server.LeaderMark;
 import io.freshet.postgres.server.Sessions;
@@ -51,7 +54,7 @@ public final class PostgresLink implements Connector.Link {
     private final ExecutorService feeding;
 
     /** Starts to watch. The configuration must be the node's own. */
-    public PostgresLink(Env env, ClusterConfig cluster, PostgresSourceDef source, Connector.Host host) {
+    public PostgresLink(Env env, ClusterConfig cluster, SourceDef source, Connector.Host host) {
         Slot slot = Slot.of(source, cluster);
         LeaderMark mark = LeaderMark.of(source, cluster, () -> confirmLead(host));
         Activity activity = new Activity();
@@ -89,8 +92,10 @@ public final class PostgresLink implements Connector.Link {
     }
 
     @Override
-    public void probe(long ticket, long position) {
-        bench.outbox().want(ticket, position);
+    public ProbeReadings probe(long ticket, byte[] encoded) {
+        PrimaryReadings readings = new PrimaryReadings(encoded);
+        bench.outbox().want(ticket, readings.second());
+        return readings;
     }
 
     @Override
@@ -104,13 +109,13 @@ public final class PostgresLink implements Connector.Link {
         Sighting primary = survey.primary();
         List<Sighting> latest = bench.servers().latest();
         Activity.Reading reading = bench.activity().reading;
-        PostgresSourceDef.Server server = reading == null ? null : reading.server();
+        ServerUrl server = reading == null ? null : reading.server();
         return new SourceStatus.Servers(
                 primary == null
                         ? null
                         : new SourceStatus.Primary(
                                 primary.server(),
-                                primary.timeline(),
+                                primary.timeline().toId(),
                                 primary.position(),
                                 primary.hasHold(),
                                 survey.answering().contains(primary)),

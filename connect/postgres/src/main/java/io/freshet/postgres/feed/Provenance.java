@@ -3,9 +3,9 @@ package io.freshet.postgres.feed;
 import io.freshet.connect.api.Origin;
 import io.freshet.connect.api.ReusedPositions;
 import io.freshet.connect.api.Standing;
-import io.freshet.connect.api.Timeline;
 import io.freshet.core.codec.Codec;
 import io.freshet.postgres.server.History;
+import io.freshet.postgres.server.Timeline;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +56,7 @@ record Provenance(
     static Provenance of(Origin origin) {
         Kept kept = KEPT.decode(origin.history());
         return new Provenance(
-                origin.timeline(),
+                Timeline.of(origin.historyId()),
                 origin.resyncs(),
                 origin.describedAt(),
                 origin.tables(),
@@ -72,7 +72,11 @@ record Provenance(
 
     Origin toOrigin() {
         return new Origin(
-                timeline, resyncs, describedAt, ledger, KEPT.encode(new Kept(runs, promotions, reaches, reused)));
+                timeline.toId(),
+                resyncs,
+                describedAt,
+                ledger,
+                KEPT.encode(new Kept(runs, promotions, reaches, reused)));
     }
 
     History history() {

@@ -4,7 +4,7 @@ import io.freshet.core.Hashing;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeDetail.Enumeration;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
 import io.freshet.postgres.server.Layout;
@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * Finds the columns and labels whose number or oid now has another name. They have been renamed, unless the
  * database has been taken back or made again, and the number has passed to another. Its catalog looks the same either way.
  */
-record Renamings(PostgresSourceDef source, TableDef known, Layout.Table now) {
+record Renamings(SourceDef source, TableDef known, Layout.Table now) {
     /**
      * Their identities, for a table that this release defined. In a database that has been taken back they go by their names, so
      * there only those count whose name another has now.

@@ -7,8 +7,8 @@ import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeDetail;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.Reference;
+import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
 import io.freshet.postgres.decode.Followed;
@@ -37,7 +37,7 @@ public final class Schema {
     /** A table's last definition, and the numbers that the server has for its visible columns, if they can be trusted. */
     private record Known(TableDef table, @Nullable List<Integer> numbers) {}
 
-    private final PostgresSourceDef source;
+    private final SourceDef source;
     private final TableNames naming;
     private final Map<Long, Known> byOid = new HashMap<>();
     private final Map<String, TableDef> byName = new HashMap<>();
@@ -53,7 +53,7 @@ public final class Schema {
 
     private @Nullable Long salt;
 
-    private Schema(PostgresSourceDef source, List<TableDef> known, TableNames naming, @Nullable Long salt) {
+    private Schema(SourceDef source, List<TableDef> known, TableNames naming, @Nullable Long salt) {
         Set<Long> seen = new HashSet<>();
         this.shared = known.stream()
                 .map(TableDef::relation)
@@ -65,7 +65,7 @@ public final class Schema {
     }
 
     /** The tables of a new source. No moment comes before its first snapshot, so they can be read at any. */
-    public static List<Followed> first(PostgresSourceDef source, Layout layout) {
+    public static List<Followed> first(SourceDef source, Layout layout) {
         return new Schema(source, List.of(), TableNames.NONE, null)
                 .follow(layout, 0, _ -> Optional.empty()).stream()
                         .map(table -> table.with(table.upstream().copied(0)))
@@ -73,7 +73,7 @@ public final class Schema {
     }
 
     /** For a server whose oids mean what they did when these were described. Earlier releases made no salt where one was due. */
-    static Schema byIdentity(PostgresSourceDef source, TableMapping known, TableNames naming) {
+    static Schema byIdentity(SourceDef source, TableMapping known, TableNames naming) {
         Schema schema = new Schema(source, known.definitions(), naming, known.salt());
         known.tables()
                 .forEach(table -> schema.byOid.put(
@@ -85,8 +85,7 @@ public final class Schema {
     }
 
     /** For a log that has no ledger, or a RESYNC. The known tables say whether this is still the database that they came from. */
-    static Schema byCatalog(
-            PostgresSourceDef source, List<TableDef> known, TableNames naming, Layout layout, Past past) {
+    static Schema byCatalog(SourceDef source, List<TableDef> known, TableNames naming, Layout layout, Past past) {
         Layout.Birth any =
                 layout.tables().isEmpty() ? null : layout.tables().getFirst().birth();
         Upstream.Original first = known.isEmpty() ? null : known.getFirst().original();
@@ -121,7 +120,7 @@ public final class Schema {
      * For another database, where no table can be shown to be the one that had its name. So each gets a new identity, and has no grant
      * until it is reattached. Views go by the names, unless those are in doubt.
      */
-    private static Schema elsewhere(PostgresSourceDef source, List<TableDef> known, TableNames naming, Layout layout) {
+    private static Schema elsewhere(SourceDef source, List<TableDef> known, TableNames naming, Layout layout) {
         Schema schema = new Schema(source, known, naming.withoutOids(), newId());
         Lookalikes present = new Lookalikes(known, layout, schema.naming.giveTo(layout));
         for (TableDef table : known) {
@@ -137,7 +136,7 @@ public final class Schema {
      * For a first snapshot, or the tables of an earlier release, which kept no more than their names. If a table or column takes over an
      * identity that its oid or number would not give it, that may be another's, so new ones are made with a new salt.
      */
-    private static Schema byName(PostgresSourceDef source, List<TableDef> known, TableNames naming, Layout layout) {
+    private static Schema byName(SourceDef source, List<TableDef> known, TableNames naming, Layout layout) {
         Schema schema = new Schema(source, known, naming.withoutOids(), null);
         Set<String> claimed = naming.claimed();
         known.stream()
@@ -358,7 +357,7 @@ public final class Schema {
         return salt == null ? source.resyncs() : salt;
     }
 
-    static long identityOf(PostgresSourceDef source, long salt, long oid) {
+    static long identityOf(SourceDef source, long salt, long oid) {
         return idFrom(Hashing.combine(Hashing.combine(source.id(), salt), oid));
     }
 

@@ -1,7 +1,8 @@
 package io.freshet.postgres.feed;
 
 import io.freshet.connect.api.Standing;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
+import io.freshet.plan.SourceDef;
 import io.freshet.postgres.server.Hold;
 import io.freshet.postgres.server.LeaderMark;
 import io.freshet.postgres.server.Sessions;
@@ -25,32 +26,32 @@ import org.jspecify.annotations.Nullable;
 final class Servers {
     private static final Duration BESIDE_A_PRIMARY = Duration.ofMillis(250);
 
-    private final PostgresSourceDef source;
-    private final Map<PostgresSourceDef.Server, Lookout> lookouts = new LinkedHashMap<>();
+    private final SourceDef source;
+    private final Map<ServerUrl, Lookout> lookouts = new LinkedHashMap<>();
     private final Supplier<Standing> log;
 
     /** The pairs of runs whose logs have been found to differ. */
     private final Set<Set<Long>> apart = ConcurrentHashMap.newKeySet();
 
     /** For each server, the last time that its log was found to be the same as another's. */
-    private final Map<PostgresSourceDef.Server, Match> matches = new ConcurrentHashMap<>();
+    private final Map<ServerUrl, Match> matches = new ConcurrentHashMap<>();
 
     /** For each server, the last {@link Sighting#watch} in which it was found to have the log's history. */
-    private final Map<PostgresSourceDef.Server, Long> proven = new ConcurrentHashMap<>();
+    private final Map<ServerUrl, Long> proven = new ConcurrentHashMap<>();
 
     private record Match(Set<Long> runs, long upto) {}
 
     Servers(
-            PostgresSourceDef source,
+            SourceDef source,
             Sessions sessions,
             Slot slot,
             LeaderMark mark,
             Hold hold,
             Supplier<Standing> log,
-            Consumer<PostgresSourceDef.Server> onLost) {
+            Consumer<ServerUrl> onLost) {
         this.source = source;
         this.log = log;
-        for (PostgresSourceDef.Server server : source.servers()) {
+        for (ServerUrl server : source.servers()) {
             lookouts.put(server, new Lookout(server, sessions, slot, mark, hold, () -> onLost.accept(server)));
         }
     }

@@ -1,10 +1,10 @@
 package io.freshet.postgres.feed;
 
 import io.freshet.connect.api.Confidential;
-import io.freshet.connect.api.Timeline;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
 import io.freshet.postgres.server.History;
 import io.freshet.postgres.server.Slot;
+import io.freshet.postgres.server.Timeline;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param atNanos when it was asked
  */
 record Sighting(
-        PostgresSourceDef.Server server,
+        ServerUrl server,
         History history,
         boolean standby,
         long position,

@@ -7,7 +7,7 @@ import io.freshet.connect.api.ReusedPositions;
 import io.freshet.connect.api.Stall;
 import io.freshet.connect.api.Standing;
 import io.freshet.plan.Catalog;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import io.freshet.plan.Upstream;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.server.CatalogWatch;
@@ -120,7 +120,7 @@ final class Snapshot {
      * @param renewed whether none can, because the difference from the log's rows may not be that from the views'
      */
     private TableMapping ledgerFor(Layout layout, long position, Catalog catalog, boolean renewed, Past past) {
-        PostgresSourceDef source = bench.source();
+        SourceDef source = bench.source();
         Optional<TableMapping> last = TableMapping.of(log);
         TableNames naming = last.map(ledger -> TableNames.of(ledger, catalog, source.name()))
                 .orElseGet(() -> TableNames.of(catalog, source, layout));

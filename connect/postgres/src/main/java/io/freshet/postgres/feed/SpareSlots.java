@@ -3,11 +3,12 @@ package io.freshet.postgres.feed;
 import io.freshet.connect.api.Origin;
 import io.freshet.connect.api.Stall;
 import io.freshet.connect.api.Standing;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
 import io.freshet.postgres.server.History;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
+import io.freshet.postgres.server.Timeline;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
@@ -49,8 +50,7 @@ final class SpareSlots {
      *
      * @param streaming gives the server that changes are coming from, or null while they are not
      */
-    void keep(Supplier<PostgresSourceDef.@Nullable Server> streaming, Supplier<Standing> log)
-            throws InterruptedException {
+    void keep(Supplier<@Nullable ServerUrl> streaming, Supplier<Standing> log) throws InterruptedException {
         for (int round = 0; ; round++) {
             Thread.sleep(PERIOD);
             Survey survey = servers.within(PERIOD);
@@ -100,7 +100,8 @@ final class SpareSlots {
         return origin != null
                 && origin.resyncs() == bench.source().resyncs()
                 && (log.stop() != null
-                        || seen.timeline().systemId() != origin.timeline().systemId());
+                        || seen.timeline().systemId()
+                                != Timeline.of(origin.historyId()).systemId());
     }
 
     /** Only a new snapshot can go on, and that makes its own slot. Whoever leads after a RESYNC ends this session. */

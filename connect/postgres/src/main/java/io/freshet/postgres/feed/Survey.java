@@ -3,7 +3,8 @@ package io.freshet.postgres.feed;
 import io.freshet.connect.api.Confidential;
 import io.freshet.connect.api.Stall;
 import io.freshet.connect.api.Standing;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
+import io.freshet.plan.SourceDef;
 import io.freshet.postgres.server.History;
 import java.util.Comparator;
 import java.util.List;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param apart whether two servers' logs are known to differ
  */
 record Survey(
-        PostgresSourceDef source,
+        SourceDef source,
         List<Sighting> answering,
         List<String> silences,
         @Nullable Sighting primary,
@@ -33,7 +34,7 @@ record Survey(
 
     /** @param heard the last word of each server, whether or not it answers now */
     static Survey of(
-            PostgresSourceDef source,
+            SourceDef source,
             List<Sighting> answering,
             List<Sighting> heard,
             List<String> silences,
@@ -109,7 +110,7 @@ record Survey(
     }
 
     /** What a server has said, if it answers. */
-    Optional<Sighting> from(PostgresSourceDef.Server server) {
+    Optional<Sighting> from(ServerUrl server) {
         return answering.stream().filter(seen -> seen.server().equals(server)).findFirst();
     }
 
@@ -205,12 +206,12 @@ record Survey(
         return Math.max(log.lastCommit(), TableMapping.lastShownIn(log));
     }
 
-    static Stall erased(PostgresSourceDef source, Standing log) {
+    static Stall erased(SourceDef source, Standing log) {
         return Stall.stoppedForGood("a failover or restore erased commits that views have shown, up to position "
                 + lastShown(log) + ". To accept that they are lost, run " + resync(source));
     }
 
-    static String resync(PostgresSourceDef source) {
+    static String resync(SourceDef source) {
         return "ALTER SOURCE " + source.name() + " RESYNC";
     }
 }

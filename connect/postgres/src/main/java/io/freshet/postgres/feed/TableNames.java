@@ -1,8 +1,8 @@
 package io.freshet.postgres.feed;
 
 import io.freshet.plan.Catalog;
-import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.Reference;
+import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
 import io.freshet.plan.ViewDef;
@@ -73,7 +73,7 @@ record TableNames(List<Claim> claims) {
     }
 
     /** For a log that has no ledger: those that the catalog tells of. */
-    static TableNames of(Catalog catalog, PostgresSourceDef source, Layout layout) {
+    static TableNames of(Catalog catalog, SourceDef source, Layout layout) {
         List<TableDef> known = catalog.tablesOf(source.name());
         LostSchemas lost = new LostSchemas(source, known, layout);
         List<Claim> claims = new ArrayList<>();

@@ -1,6 +1,6 @@
 package io.freshet.postgres.feed;
 
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.decode.Outbox;
 import io.freshet.postgres.server.History;
@@ -49,7 +49,7 @@ final class Truncations {
     private record Stretch(long from, long upto, List<Claim> claims) {}
 
     private final Sessions sessions;
-    private final PostgresSourceDef.Server server;
+    private final ServerUrl server;
     private final Session control;
     private final Slot slot;
 
@@ -59,7 +59,7 @@ final class Truncations {
     /** For those tables, where the record of the latest starts. */
     private final Map<Long, Long> records = new HashMap<>();
 
-    Truncations(Sessions sessions, PostgresSourceDef.Server server, Session control, Slot slot) {
+    Truncations(Sessions sessions, ServerUrl server, Session control, Slot slot) {
         this.sessions = sessions;
         this.server = server;
         this.control = control;

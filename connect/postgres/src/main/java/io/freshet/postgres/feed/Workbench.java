@@ -4,7 +4,7 @@ import io.freshet.connect.api.Connector;
 import io.freshet.connect.api.Stall;
 import io.freshet.connect.api.Standing;
 import io.freshet.core.Check;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.BlockFile;
 import io.freshet.postgres.decode.Outbox;
 import io.freshet.postgres.decode.Streaming;
@@ -18,7 +18,7 @@ import java.util.concurrent.ExecutionException;
 /** What lasts as long as a leadership does, for each of its connections to use. */
 record Workbench(
         Env env,
-        PostgresSourceDef source,
+        SourceDef source,
         Slot slot,
         LeaderMark mark,
         Connector.Host host,

@@ -1,7 +1,7 @@
 package io.freshet.postgres.probe;
 
-import io.freshet.connect.api.Timeline;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
+import io.freshet.postgres.server.Timeline;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -14,7 +14,7 @@ public final class FirstReadings {
 
     private final Map<Long, Reading> latest = new ConcurrentHashMap<>();
 
-    void note(long source, PostgresSourceDef.Server server, Timeline timeline, long position) {
+    void note(long source, ServerUrl server, Timeline timeline, long position) {
         latest.put(source, new Reading(timeline.systemId(), server.database(), position));
     }
 

@@ -1,13 +1,14 @@
 package io.freshet.postgres.probe;
 
-import io.freshet.connect.api.Timeline;
-import io.freshet.connect.api.Visibility;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
+import io.freshet.plan.SourceDef;
 import io.freshet.postgres.server.AddressWatch;
 import io.freshet.postgres.server.Hold;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
+import io.freshet.postgres.server.Timeline;
+import io.freshet.postgres.server.Visibility;
 import io.freshet.postgres.server.WalPages;
 import io.freshet.runtime.Env;
 import java.sql.SQLException;
@@ -20,7 +21,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** A {@link Line} with a thread of its own. Each request is one message, so that no pause can come in the middle. */
-final class JdbcLine implements Line {
+public final class JdbcLine implements Line {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
     private static final Set<String> HOLD_REMOVED = Set.of("42883", "3F000", "42501");
     private static final String INSERTED = "pg_current_wal_insert_lsn() - '0/0'";
@@ -31,7 +32,7 @@ final class JdbcLine implements Line {
     }
 
     private final Env env;
-    private final PostgresSourceDef source;
+    private final SourceDef source;
     private final Sessions sessions;
     private final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
     private final Thread thread;
@@ -41,12 +42,7 @@ final class JdbcLine implements Line {
     private WalPages pages = new WalPages(1, 1);
     private boolean holding;
 
-    JdbcLine(
-            Env env,
-            PostgresSourceDef source,
-            PostgresSourceDef.Server server,
-            Consumer<Timeline> onOpen,
-            Consumer<String> onBroken) {
+    public JdbcLine(Env env, SourceDef source, ServerUrl server, Consumer<Timeline> onOpen, Consumer<String> onBroken) {
         this.env = env;
         this.source = source;
         this.sessions = new Sessions(env.config());
@@ -70,7 +66,7 @@ final class JdbcLine implements Line {
     }
 
     /** Takes pairs of readings, which hold nothing. */
-    void rehearseAndClose(int pairs) {
+    public void rehearseAndClose(int pairs) {
         if (pairs == 0) {
             close();
         } else {
@@ -145,7 +141,7 @@ final class JdbcLine implements Line {
         });
     }
 
-    private Timeline prepare(Session session, PostgresSourceDef.Server server) throws SQLException {
+    private Timeline prepare(Session session, ServerUrl server) throws SQLException {
         session.execute(Hold.LIMITS);
         pages = WalPages.of(session);
         long system = systemOf(session, server);
@@ -155,7 +151,7 @@ final class JdbcLine implements Line {
     }
 
     /** If SQL won't tell, a WAL sender does. It must be of the same run of the same server. */
-    private long systemOf(Session session, PostgresSourceDef.Server server) throws SQLException {
+    private long systemOf(Session session, ServerUrl server) throws SQLException {
         OptionalLong told = session.systemId();
         if (told.isPresent()) {
             return told.getAsLong();

@@ -1,8 +1,8 @@
 package io.freshet.postgres.probe;
 
-import io.freshet.connect.api.Timeline;
-import io.freshet.connect.api.Visibility;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
+import io.freshet.postgres.server.Timeline;
+import io.freshet.postgres.server.Visibility;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -19,7 +19,7 @@ public interface Line {
          * @param onOpen gets the primary's timeline
          * @param onBroken gets the reason; nothing is called after it
          */
-        Line open(PostgresSourceDef.Server server, Consumer<Timeline> onOpen, Consumer<String> onBroken);
+        Line open(ServerUrl server, Consumer<Timeline> onOpen, Consumer<String> onBroken);
     }
 
     /**

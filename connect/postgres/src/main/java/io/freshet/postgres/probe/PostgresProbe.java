@@ -1,12 +1,13 @@
 package io.freshet.postgres.probe;
 
+import io.freshet.connect.api.CaptureLog;
 import io.freshet.connect.api.Confidential;
 import io.freshet.connect.api.SourceStatus;
-import io.freshet.connect.api.Timeline;
-import io.freshet.connect.api.Visibility;
-import io.freshet.connect.capture.log.CaptureClient;
 import io.freshet.core.Check;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
+import io.freshet.plan.SourceDef;
+import io.freshet.postgres.server.Timeline;
+import io.freshet.postgres.server.Visibility;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.source.SourceProbe;
@@ -37,11 +38,6 @@ public final class PostgresProbe implements SourceProbe {
     private static final Duration FLUSH_SOON = Duration.ofMillis(10);
     /** Longer than PostgreSQL takes to flush its own records, so that an idle primary is never written to. */
     private static final Duration FLUSH_EVENTUALLY = Duration.ofMillis(450);
-    /** With this many verdicts outstanding the standby lags, and a few attempts a second are enough. */
-    private static final int MANY_VERDICTS = 16;
-
-    private static final int MOST_VERDICTS = 1024;
-    private static final Duration LAGGING_INTERVAL = Duration.ofMillis(250);
     /** Once a commit has slipped past a hold, its transactions are taken to be too long to be armed for each. */
     private static final Duration STAY_ARMED = Duration.ofMinutes(1);
 
@@ -54,7 +50,7 @@ public final class PostgresProbe implements SourceProbe {
     private final long sourceId;
     private final FirstReadings firstReadings;
     private final Line.Factory lines;
-    private final CaptureClient capture;
+    private final CaptureLog capture;
     private final Timer ticker;
     /** The rounds whose verdicts are outstanding, oldest first. */
     private final Set<Round> judging = new LinkedHashSet<>();
@@ -62,19 +58,21 @@ public final class PostgresProbe implements SourceProbe {
     private @Nullable Primary primary;
     private String lastBreak = "";
     private @Nullable Visibility lastJudged;
-    private long judgedAtNanos;
+
     private long movedAtNanos;
     private long restUntilNanos;
     private long stayArmedUntilNanos;
     private int holdsMissed;
 
-    public PostgresProbe(Env env, PostgresSourceDef source, Line.Factory lines, FirstReadings firstReadings) {
+    public PostgresProbe(
+            Env env, SourceDef source, CaptureLog capture, Line.Factory lines, FirstReadings firstReadings) {
         this.env = env;
         this.source = source.name();
         this.sourceId = source.id();
         this.firstReadings = firstReadings;
         this.lines = lines;
-        this.capture = new CaptureClient(env, source, this::followPrimary);
+        this.capture = capture;
+        capture.onStatus(this::followPrimary);
         this.ticker = env.every(TICK, this::tick);
         this.restUntilNanos = env.nanoTime();
         this.stayArmedUntilNanos = env.nanoTime();
@@ -95,28 +93,19 @@ public final class PostgresProbe implements SourceProbe {
 
     @Override
     public boolean isBeingRead() {
-        SourceStatus status = capture.status();
-        return status != null
-                && status.state() == SourceStatus.State.STREAMING
-                && primary != null
-                && primary.isAnswering();
+        return capture.isStreaming() && primary != null && primary.isAnswering();
     }
 
     @Override
     public boolean isResponsive() {
-        return isBeingRead()
-                && (judging.size() < MANY_VERDICTS
-                        || (judging.size() < MOST_VERDICTS && isOlder(judgedAtNanos, LAGGING_INTERVAL)));
+        return isBeingRead() && capture.takesReadings();
     }
 
     @Override
     public @Nullable String trouble() {
         SourceStatus status = capture.status();
-        if (status == null) {
-            return "whose capture nodes have no leader (a new source needs all three of them up)";
-        }
-        if (status.trouble() != null) {
-            return "where " + status.trouble();
+        if (status == null || status.trouble() != null) {
+            return capture.trouble();
         }
         if (primary == null || !primary.isAnswering()) {
             return "whose primary doesn't answer" + lastBreak;
@@ -201,7 +190,7 @@ public final class PostgresProbe implements SourceProbe {
 
     /** A line, and what has been read on it. */
     private final class Primary {
-        final PostgresSourceDef.Server server;
+        final ServerUrl server;
         final Line line;
         final FlushWatch flushes;
         /** When each unanswered reading was asked for. */
@@ -219,7 +208,7 @@ public final class PostgresProbe implements SourceProbe {
 
         long armedAtNanos = env.nanoTime();
 
-        Primary(PostgresSourceDef.Server server) {
+        Primary(ServerUrl server) {
             this.server = server;
             this.line = lines.open(
                     server,
@@ -372,8 +361,10 @@ public final class PostgresProbe implements SourceProbe {
             judging.add(this);
             lastJudged = second.visibility();
             judgingSinceNanos = env.nanoTime();
-            judgedAtNanos = judgingSinceNanos;
-            capture.judge(timeline, position, othersFirst, second.visibility(), second.inserted(), judged -> {
+
+            PrimaryReadings.Pair pair =
+                    new PrimaryReadings.Pair(timeline, position, othersFirst, second.visibility(), second.inserted());
+            capture.judge(pair.encode(), judged -> {
                 judging.remove(this);
                 if (judged instanceof Verdict.MovedTo) {
                     movedAtNanos = env.nanoTime();

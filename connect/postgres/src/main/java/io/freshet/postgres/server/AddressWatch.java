@@ -1,6 +1,6 @@
 package io.freshet.postgres.server;
 
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.sql.SQLException;
@@ -18,14 +18,13 @@ public final class AddressWatch implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
     private final Sessions sessions;
-    private final PostgresSourceDef.Server server;
+    private final ServerUrl server;
     private final long run;
     private final InetAddress address;
     private final Thread thread;
 
     /** @param onMoved called once at most, on the watch's thread */
-    public AddressWatch(
-            Sessions sessions, PostgresSourceDef.Server server, Session session, Consumer<SQLException> onMoved)
+    public AddressWatch(Sessions sessions, ServerUrl server, Session session, Consumer<SQLException> onMoved)
             throws SQLException {
         this.sessions = sessions;
         this.server = server;

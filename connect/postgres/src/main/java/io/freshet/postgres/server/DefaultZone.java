@@ -2,7 +2,7 @@ package io.freshet.postgres.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
 import io.freshet.runtime.config.ClusterConfig;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -29,7 +29,7 @@ public final class DefaultZone {
 
     private DefaultZone() {}
 
-    public static String of(PostgresSourceDef.Server server, ClusterConfig config) throws SQLException {
+    public static String of(ServerUrl server, ClusterConfig config) throws SQLException {
         Properties properties = Urls.properties(server, config);
         byte[] startup = String.join(
                         "\0",

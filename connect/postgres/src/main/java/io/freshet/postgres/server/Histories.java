@@ -1,7 +1,6 @@
 package io.freshet.postgres.server;
 
-import io.freshet.connect.api.Timeline;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,7 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Asks a server how it came to its timeline. */
-public record Histories(Sessions sessions, PostgresSourceDef.Server server) {
+public record Histories(Sessions sessions, ServerUrl server) {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     /** Each digest takes a connection, and the log of older promotions is seldom kept. */

@@ -1,6 +1,5 @@
 package io.freshet.postgres.server;
 
-import io.freshet.connect.api.Timeline;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

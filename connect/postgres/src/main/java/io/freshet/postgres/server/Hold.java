@@ -1,7 +1,7 @@
 package io.freshet.postgres.server;
 
 import io.freshet.core.SqlState;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import io.freshet.runtime.config.ClusterConfig;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
  * nothing, since whoever owns a trigger's function can run code as any writer. It takes and removes the hold through functions.
  */
 @SuppressWarnings("InlineFormatString") // Long queries read better with names.
-public record Hold(PostgresSourceDef source, long owner) {
+public record Hold(SourceDef source, long owner) {
     /**
      * For the session that takes the hold. PostgreSQL itself ends the wait for the lock, and ends the session if it
      * sits on the lock, so no failure of Freshet's can make a commit wait longer than the two together.
@@ -188,7 +188,7 @@ public record Hold(PostgresSourceDef source, long owner) {
 
     private record Trigger(long table, String tableName, String function, String name) {}
 
-    public static Hold of(PostgresSourceDef source, ClusterConfig config) {
+    public static Hold of(SourceDef source, ClusterConfig config) {
         return new Hold(source, Slot.ownerOf(source, config));
     }
 

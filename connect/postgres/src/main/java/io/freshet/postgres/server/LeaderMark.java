@@ -1,7 +1,7 @@
 package io.freshet.postgres.server;
 
 import io.freshet.core.SqlState;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import io.freshet.runtime.config.ClusterConfig;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -45,7 +45,7 @@ public final class LeaderMark {
     }
 
     /** Makes a mark that no session has yet. */
-    public static LeaderMark of(PostgresSourceDef source, ClusterConfig config, Authority authority) {
+    public static LeaderMark of(SourceDef source, ClusterConfig config, Authority authority) {
         return new LeaderMark(Slot.ownerOf(source, config), authority);
     }
 

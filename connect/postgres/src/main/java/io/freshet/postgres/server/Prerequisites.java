@@ -2,7 +2,8 @@ package io.freshet.postgres.server;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
+import io.freshet.plan.SourceDef;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -42,9 +43,9 @@ public final class Prerequisites {
                    quote_ident(current_user) AS role, current_database() AS database""";
 
     private final Sessions sessions;
-    private final PostgresSourceDef source;
+    private final SourceDef source;
     private final boolean isNew;
-    private final Predicate<PostgresSourceDef.Server> mayBeUnlimited;
+    private final Predicate<ServerUrl> mayBeUnlimited;
     private final Set<String> problems = new LinkedHashSet<>();
     private final List<String> notices = new ArrayList<>();
     private final Set<String> databases = new HashSet<>();
@@ -60,11 +61,7 @@ public final class Prerequisites {
     public record Passed(
             Publication publication, long position, List<String> notices, List<Long> runs, boolean slotsLimited) {}
 
-    private Prerequisites(
-            Sessions sessions,
-            PostgresSourceDef source,
-            boolean isNew,
-            Predicate<PostgresSourceDef.Server> mayBeUnlimited) {
+    private Prerequisites(Sessions sessions, SourceDef source, boolean isNew, Predicate<ServerUrl> mayBeUnlimited) {
         this.sessions = sessions;
         this.source = source;
         this.isNew = isNew;
@@ -79,10 +76,7 @@ public final class Prerequisites {
      * @throws SqlException 08006 if a server can't be reached, and 55000 if something must be changed
      */
     public static Passed check(
-            Sessions sessions,
-            PostgresSourceDef source,
-            boolean isNew,
-            Predicate<PostgresSourceDef.Server> mayBeUnlimited) {
+            Sessions sessions, SourceDef source, boolean isNew, Predicate<ServerUrl> mayBeUnlimited) {
         return new Prerequisites(sessions, source, isNew, mayBeUnlimited).check();
     }
 
@@ -90,7 +84,7 @@ public final class Prerequisites {
         Publication publication = null;
         long position = 0;
         for (int i = 0; i < source.servers().size(); i++) {
-            PostgresSourceDef.Server server = source.servers().get(i);
+            ServerUrl server = source.servers().get(i);
             boolean isPrimary = i == 0;
             String label = (isPrimary ? "the primary " : "the standby ") + server;
             try (Session session = sessions.open(server, TIMEOUT)) {
@@ -124,7 +118,7 @@ public final class Prerequisites {
         return new Passed(publication, position, notices, runs, slotsLimited);
     }
 
-    private boolean leadsOnlyTo(PostgresSourceDef.Server server, long run) throws SQLException {
+    private boolean leadsOnlyTo(ServerUrl server, long run) throws SQLException {
         for (int login = 0; login < LOGINS; login++) {
             if (sessions.runAt(server, TIMEOUT) != run) {
                 return false;
@@ -134,7 +128,7 @@ public final class Prerequisites {
     }
 
     /** A primary needs one behind a standby too: it gets the slot if it is ever read, and may become a standby itself. */
-    private void requireSlotLimit(PostgresSourceDef.Server server, String label, ResultSet facts) throws SQLException {
+    private void requireSlotLimit(ServerUrl server, String label, ResultSet facts) throws SQLException {
         if (facts.getBoolean("limited")) {
             return;
         }
@@ -149,8 +143,7 @@ public final class Prerequisites {
     }
 
     /** Managed servers give the right to replicate in ways of their own, so only trying it tells. */
-    private void tryReplication(PostgresSourceDef.Server server, String label, Session ordinary, ResultSet facts)
-            throws SQLException {
+    private void tryReplication(ServerUrl server, String label, Session ordinary, ResultSet facts) throws SQLException {
         try (Session session = sessions.openForReplication(server, TIMEOUT)) {
             session.timeline();
             require(session.startedAt() == ordinary.startedAt(), label + ": " + BALANCED);
@@ -242,7 +235,7 @@ public final class Prerequisites {
 
     private @Nullable Publication describe(Session primary) {
         try {
-            Publication publication = Publication.describe(primary, source.publication());
+            Publication publication = Publication.describe(primary, PostgresSourceOptions.publicationOf(source));
             (isNew ? problems : notices).addAll(publication.problems());
             notices.addAll(publication.omissions());
             advise(

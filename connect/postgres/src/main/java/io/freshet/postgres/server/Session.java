@@ -1,7 +1,5 @@
 package io.freshet.postgres.server;
 
-import io.freshet.connect.api.Timeline;
-import io.freshet.connect.api.Visibility;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.sql.Connection;

@@ -1,7 +1,7 @@
 package io.freshet.postgres.server;
 
 import io.freshet.core.SqlState;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
 import io.freshet.runtime.config.ClusterConfig;
 import java.net.SocketTimeoutException;
 import java.sql.Connection;
@@ -66,8 +66,8 @@ public final class Sessions implements AutoCloseable {
     private final ClusterConfig config;
     private final @Nullable LeaderMark mark;
     private final Set<Session> open = ConcurrentHashMap.newKeySet();
-    private final Map<PostgresSourceDef.Server, String> currencies = new ConcurrentHashMap<>();
-    private final Map<PostgresSourceDef.Server, Long> pinned = new ConcurrentHashMap<>();
+    private final Map<ServerUrl, String> currencies = new ConcurrentHashMap<>();
+    private final Map<ServerUrl, Long> pinned = new ConcurrentHashMap<>();
     private volatile boolean closed;
 
     public Sessions(ClusterConfig config) {
@@ -85,12 +85,12 @@ public final class Sessions implements AutoCloseable {
      *
      * @param timeout how long the server may stay silent when it owes an answer
      */
-    public Session open(PostgresSourceDef.Server server, Duration timeout) throws SQLException {
+    public Session open(ServerUrl server, Duration timeout) throws SQLException {
         return open(server, timeout, new Properties());
     }
 
     /** A session that takes the replication protocol's commands as well as SQL. */
-    public Session openForReplication(PostgresSourceDef.Server server, Duration timeout) throws SQLException {
+    public Session openForReplication(ServerUrl server, Duration timeout) throws SQLException {
         Properties properties = new Properties();
         properties.setProperty("replication", "database");
         return open(server, timeout, properties);
@@ -100,12 +100,12 @@ public final class Sessions implements AutoCloseable {
      * Lets every later session with this server be only with this run of it. DNS or a balancer may send each login to another,
      * and what one server says must never be combined with another's stream.
      */
-    public void pin(PostgresSourceDef.Server server, long run) {
+    public void pin(ServerUrl server, long run) {
         pinned.put(server, run);
     }
 
     /** When the server was started that a login leads to now. It costs the server one short query. */
-    public long runAt(PostgresSourceDef.Server server, Duration timeout) throws SQLException {
+    public long runAt(ServerUrl server, Duration timeout) throws SQLException {
         try (Session session = new Session(connect(server, timeout, new Properties()), _ -> {})) {
             return session.startedAt();
         }
@@ -132,7 +132,7 @@ public final class Sessions implements AutoCloseable {
     }
 
     /** Whether that is why a session has failed. A server that has fallen silent is not asked. */
-    public boolean isShuttingDown(PostgresSourceDef.Server server, SQLException failure) {
+    public boolean isShuttingDown(ServerUrl server, SQLException failure) {
         if (closed || failure.getCause() instanceof SocketTimeoutException) {
             return false;
         }
@@ -166,7 +166,7 @@ public final class Sessions implements AutoCloseable {
     }
 
     /** One session finds out how money is written, and others read it. So a later setting must wait until they are all opened anew. */
-    private void pinCurrency(PostgresSourceDef.Server server, Session session) throws SQLException {
+    private void pinCurrency(ServerUrl server, Session session) throws SQLException {
         String known = currencies.get(server);
         currencies.putIfAbsent(
                 server,
@@ -181,8 +181,7 @@ public final class Sessions implements AutoCloseable {
         return mark != null && properties.containsKey("replication");
     }
 
-    private Connection connect(PostgresSourceDef.Server server, Duration timeout, Properties properties)
-            throws SQLException {
+    private Connection connect(ServerUrl server, Duration timeout, Properties properties) throws SQLException {
         properties.putAll(Urls.properties(server, config));
         String limit = isLeadersSender(properties) ? " -c idle_session_timeout=" + UNMARKED_IDLE_LIMIT : "";
         properties.setProperty("options", (properties.getProperty("options", "") + AT_LOGIN + limit).strip());
@@ -201,7 +200,7 @@ public final class Sessions implements AutoCloseable {
         }
     }
 
-    private Session open(PostgresSourceDef.Server server, Duration timeout, Properties properties) throws SQLException {
+    private Session open(ServerUrl server, Duration timeout, Properties properties) throws SQLException {
         Session session = new Session(connect(server, timeout, properties), open::remove);
         open.add(session);
         try {

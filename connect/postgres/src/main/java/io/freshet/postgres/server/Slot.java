@@ -1,6 +1,6 @@
 package io.freshet.postgres.server;
 
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;
 import java.sql.SQLException;
@@ -41,13 +41,13 @@ public record Slot(String name) {
     }
 
     /** The source's slot in the cluster that has this configuration, which must be a node's own. */
-    public static Slot of(PostgresSourceDef source, ClusterConfig config) {
+    public static Slot of(SourceDef source, ClusterConfig config) {
         String name = source.name().substring(0, Math.min(source.name().length(), NAME_PART));
         return new Slot("freshet_" + name + "_" + HexFormat.of().toHexDigits(ownerOf(source, config)));
     }
 
     /** A cluster that was restored from a backup must share nothing on the servers with the one that was backed up. */
-    static long ownerOf(PostgresSourceDef source, ClusterConfig config) {
+    static long ownerOf(SourceDef source, ClusterConfig config) {
         return source.id() ^ config.get(ClusterSetting.HISTORY_BASE);
     }
 

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.freshet.connect.api.SealedPasswords;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
 import io.freshet.runtime.config.ClusterConfig;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
@@ -18,7 +18,7 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Turns connection URLs into {@link PostgresSourceDef.Server}s, whose passwords only the cluster's secret opens. */
+/** Turns connection URLs into {@link ServerUrl}s, whose passwords only the cluster's secret opens. */
 public final class Urls {
     private static final String HOST = "[\\w.-]+|\\[[0-9a-fA-F:.]+]";
     private static final Pattern URL =
@@ -33,7 +33,7 @@ public final class Urls {
     private Urls() {}
 
     /** Reads a URL as libpq would. An error never quotes it, since any part of a malformed one may be the password. */
-    public static PostgresSourceDef.Server parse(String option, String url, ClusterConfig config) {
+    public static ServerUrl parse(String option, String url, ClusterConfig config) {
         Matcher parts = URL.matcher(url.strip());
         if (!parts.matches()) {
             throw invalid(
@@ -74,7 +74,7 @@ public final class Urls {
             throw invalid(option, "sslnegotiation=direct needs sslmode=require, verify-ca or verify-full");
         }
         parameters.computeIfPresent(UrlParameter.SSLPASSWORD.key(), (_, plain) -> SealedPasswords.seal(plain, config));
-        return new PostgresSourceDef.Server(host, Integer.parseInt(port), database, user, password, parameters);
+        return new ServerUrl(host, Integer.parseInt(port), database, user, password, parameters);
     }
 
     private static void add(String option, String pair, Map<String, String> parameters) {
@@ -101,12 +101,12 @@ public final class Urls {
         }
     }
 
-    public static String jdbcUrl(PostgresSourceDef.Server server) {
+    public static String jdbcUrl(ServerUrl server) {
         return "jdbc:postgresql://" + server + "/" + URLEncoder.encode(server.database(), UTF_8);
     }
 
     /** What the driver needs to log in. */
-    public static Properties properties(PostgresSourceDef.Server server, ClusterConfig config) throws SQLException {
+    public static Properties properties(ServerUrl server, ClusterConfig config) throws SQLException {
         Properties properties = new Properties();
         for (UrlParameter parameter : UrlParameter.values()) {
             String value = server.parameters().get(parameter.key());
@@ -126,28 +126,7 @@ public final class Urls {
         return properties;
     }
 
-    /** The source for another cluster, which has a secret of its own. */
-    public static PostgresSourceDef resealed(PostgresSourceDef source, ClusterConfig from, ClusterConfig to) {
-        return source.on(source.servers().stream()
-                .map(server -> resealed(server, from, to))
-                .toList());
-    }
-
-    public static PostgresSourceDef.Server resealed(
-            PostgresSourceDef.Server server, ClusterConfig from, ClusterConfig to) {
-        Map<String, String> parameters = new TreeMap<>(server.parameters());
-        parameters.computeIfPresent(
-                UrlParameter.SSLPASSWORD.key(), (_, ofKey) -> SealedPasswords.reseal(ofKey, from, to));
-        return new PostgresSourceDef.Server(
-                server.host(),
-                server.port(),
-                server.database(),
-                server.user(),
-                SealedPasswords.reseal(server.sealedPassword(), from, to),
-                parameters);
-    }
-
-    static String passwordOf(PostgresSourceDef.Server server, ClusterConfig config) throws SQLException {
+    static String passwordOf(ServerUrl server, ClusterConfig config) throws SQLException {
         return unseal(server.sealedPassword(), config);
     }
 

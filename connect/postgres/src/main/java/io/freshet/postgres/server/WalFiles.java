@@ -1,6 +1,5 @@
 package io.freshet.postgres.server;
 
-import io.freshet.connect.api.Mark;
 import io.freshet.core.Check;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.io.ByteArrayOutputStream;

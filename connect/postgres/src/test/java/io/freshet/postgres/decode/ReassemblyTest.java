@@ -3,7 +3,7 @@ package io.freshet.postgres.decode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Urls;
@@ -41,7 +41,7 @@ class ReassemblyTest {
     private final SimDisk disk =
             sim.node(sim.config().names(Role.WORKER).getFirst()).disk();
     private final Sessions sessions = new Sessions(config);
-    private final PostgresSourceDef.Server server;
+    private final ServerUrl server;
     private final Session reader;
 
     ReassemblyTest() throws SQLException {

@@ -13,7 +13,7 @@ import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.ColumnUse;
 import io.freshet.plan.Plan;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
 import io.freshet.plan.ViewDef;
@@ -22,6 +22,7 @@ import io.freshet.plan.access.RoleChange;
 import io.freshet.plan.access.Roles;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.server.Layout;
+import io.freshet.postgres.server.PostgresSourceOptions;
 import io.freshet.sql.Sql;
 import io.freshet.sql.bind.OutdatedViews;
 import io.freshet.sql.bind.Replanner;
@@ -44,7 +45,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of views and grants at the first snapshot after a catalog is restored, or an earlier release's is opened. */
 class EarlierIdentitiesTest {
-    private static final PostgresSourceDef SOURCE = new PostgresSourceDef(1, "s", List.of(), "p", 0, 0);
+    private static final SourceDef SOURCE = PostgresSourceOptions.define(1, "s", List.of(), "p");
     private static final long EVERYONE = Roles.PUBLIC.id();
 
     /** As a ledger keeps them. */

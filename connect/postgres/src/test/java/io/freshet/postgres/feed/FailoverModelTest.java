@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.connect.api.Stall;
 import io.freshet.connect.api.Standing;
-import io.freshet.connect.api.Timeline;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
+import io.freshet.plan.SourceDef;
 import io.freshet.postgres.server.History;
+import io.freshet.postgres.server.PostgresSourceOptions;
 import io.freshet.postgres.server.Slot;
+import io.freshet.postgres.server.Timeline;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -53,7 +55,7 @@ class FailoverModelTest {
 
     /** A record's position is its index plus one. Commits are positive, and other records negative. */
     private static final class Server {
-        final PostgresSourceDef.Server address;
+        final ServerUrl address;
         final List<Long> records = new ArrayList<>(List.of(-1L));
         History history = new History(new Timeline(1, 1), List.of());
         boolean standby;
@@ -64,7 +66,7 @@ class FailoverModelTest {
         Sighting last;
 
         Server(int number) {
-            this.address = new PostgresSourceDef.Server("db" + number, 5432, "db", "user", "", Map.of());
+            this.address = new ServerUrl("db" + number, 5432, "db", "user", "", Map.of());
             this.standby = number > 0;
         }
     }
@@ -76,8 +78,8 @@ class FailoverModelTest {
         private final SplittableRandom random;
         private final List<Server> servers =
                 IntStream.range(0, 4).mapToObj(Server::new).toList();
-        private final PostgresSourceDef source = new PostgresSourceDef(
-                1, "s", servers.stream().map(server -> server.address).toList(), "p", 0, 0);
+        private final SourceDef source = PostgresSourceOptions.define(
+                1, "s", servers.stream().map(server -> server.address).toList(), "p");
         private List<Long> taken = List.of(-1L);
         private History followed = servers.getFirst().history;
         private long clock = 1;

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.connect.api.ReusedPositions;
 import io.freshet.connect.api.Standing;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
+import io.freshet.plan.SourceDef;
 import io.freshet.postgres.server.Hold;
 import io.freshet.postgres.server.LeaderMark;
+import io.freshet.postgres.server.PostgresSourceOptions;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
 import io.freshet.postgres.server.Urls;
@@ -59,10 +61,10 @@ class HistoryChecksTest {
     }
 
     private HistoryChecks follow(PostgresServer... all) throws InterruptedException {
-        List<PostgresSourceDef.Server> listed = Stream.of(all)
+        List<ServerUrl> listed = Stream.of(all)
                 .map(server -> Urls.parse("primary", server.url("postgres"), config))
                 .toList();
-        PostgresSourceDef source = new PostgresSourceDef(1, "s", listed, "p", 0, 0);
+        SourceDef source = PostgresSourceOptions.define(1, "s", listed, "p");
         Servers servers = new Servers(
                 source,
                 sessions,

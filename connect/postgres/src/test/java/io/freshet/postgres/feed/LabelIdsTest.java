@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeDetail;
 import io.freshet.expr.TypeKind;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.postgres.server.Layout;
+import io.freshet.postgres.server.PostgresSourceOptions;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -16,15 +17,15 @@ import org.junit.jupiter.api.Test;
 class LabelIdsTest {
     @Test
     void anEnumIsAVersionOnlyOfItsOwnSourcesSinceItsLastResync() {
-        PostgresSourceDef shop = new PostgresSourceDef(1, "shop", List.of(), "p", 0, 0);
+        SourceDef shop = PostgresSourceOptions.define(1, "shop", List.of(), "p");
 
         assertThat(stateIn(shop).isVersionOf(stateIn(shop))).isTrue();
         assertThat(stateIn(shop).isVersionOf(stateIn(shop.resynced()))).isFalse();
-        assertThat(stateIn(shop).isVersionOf(stateIn(new PostgresSourceDef(2, "other", List.of(), "p", 0, 0))))
+        assertThat(stateIn(shop).isVersionOf(stateIn(PostgresSourceOptions.define(2, "other", List.of(), "p"))))
                 .isFalse();
     }
 
-    private static TypeDetail.Enumeration stateIn(PostgresSourceDef source) {
+    private static TypeDetail.Enumeration stateIn(SourceDef source) {
         SqlType state = SqlType.of(TypeKind.ENUM)
                 .withDetail(new TypeDetail.Enumeration("public", "state", List.of("new"), List.of(16_386L)));
         Layout.Column column = new Layout.Column("state", 1, state, 16_385, "", List.of(), null, null);

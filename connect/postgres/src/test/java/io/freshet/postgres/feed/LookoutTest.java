@@ -2,9 +2,11 @@ package io.freshet.postgres.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
+import io.freshet.plan.SourceDef;
 import io.freshet.postgres.server.Hold;
 import io.freshet.postgres.server.LeaderMark;
+import io.freshet.postgres.server.PostgresSourceOptions;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
 import io.freshet.postgres.server.Urls;
@@ -20,8 +22,8 @@ class LookoutTest {
     @Test
     void aServerIsSeenThoughAnEarlierLeaderHasAllItsSenders() throws Exception {
         try (PostgresServer postgres = PostgresServer.start("max_wal_senders = 1")) {
-            PostgresSourceDef.Server server = Urls.parse("primary", postgres.url("postgres"), config);
-            PostgresSourceDef source = new PostgresSourceDef(1, "s", List.of(server), "p", 0, 0);
+            ServerUrl server = Urls.parse("primary", postgres.url("postgres"), config);
+            SourceDef source = PostgresSourceOptions.define(1, "s", List.of(server), "p");
             LeaderMark mark = LeaderMark.of(source, config, () -> true);
             try (Sessions paused = new Sessions(config, LeaderMark.of(source, config, () -> false));
                     Sessions sessions = new Sessions(config, mark)) {

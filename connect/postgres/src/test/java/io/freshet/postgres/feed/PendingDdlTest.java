@@ -2,7 +2,7 @@ package io.freshet.postgres.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Urls;
@@ -35,8 +35,7 @@ class PendingDdlTest {
         }
         try (Relay relay = new Relay(postgres.port());
                 Sessions sessions = new Sessions(config)) {
-            PostgresSourceDef.Server server =
-                    Urls.parse("primary", postgres.url(database) + "?port=" + relay.port(), config);
+            ServerUrl server = Urls.parse("primary", postgres.url(database) + "?port=" + relay.port(), config);
             Session control = sessions.open(server, Duration.ofMinutes(1));
             Session open = sessions.open(server, Duration.ofMinutes(1));
             open.execute("""

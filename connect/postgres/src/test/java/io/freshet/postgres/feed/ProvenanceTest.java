@@ -2,9 +2,9 @@ package io.freshet.postgres.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.connect.api.Timeline;
 import io.freshet.connect.capture.log.EarlierOrigin;
 import io.freshet.core.codec.Codec;
+import io.freshet.postgres.server.Timeline;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;

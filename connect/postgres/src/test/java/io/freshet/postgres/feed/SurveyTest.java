@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.connect.api.Stall;
 import io.freshet.connect.api.Standing;
-import io.freshet.connect.api.Timeline;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
+import io.freshet.plan.SourceDef;
 import io.freshet.postgres.server.History;
+import io.freshet.postgres.server.PostgresSourceOptions;
 import io.freshet.postgres.server.Slot;
+import io.freshet.postgres.server.Timeline;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -32,13 +34,12 @@ class SurveyTest {
     }
 
     private Survey.Choice choose(List<Sighting> answering) throws Stall {
-        PostgresSourceDef source =
-                new PostgresSourceDef(1, "s", List.of(standby.server(), primary.server()), "p", 0, 0);
+        SourceDef source = PostgresSourceOptions.define(1, "s", List.of(standby.server(), primary.server()), "p");
         return Survey.of(source, answering, answering, List.of(), ORIGIN, (_, _) -> false)
                 .choose(LOG, false);
     }
 
-    private static PostgresSourceDef.Server server(String host) {
-        return new PostgresSourceDef.Server(host, 5432, "db", "user", "", Map.of());
+    private static ServerUrl server(String host) {
+        return new ServerUrl(host, 5432, "db", "user", "", Map.of());
     }
 }

@@ -9,10 +9,11 @@ import io.freshet.expr.TypeDetail;
 import io.freshet.expr.TypeKind;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.server.Layout;
+import io.freshet.postgres.server.PostgresSourceOptions;
 import io.freshet.sql.Sql;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Environment;
@@ -29,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass
 @ValueSource(booleans = {true, false})
 class UsedNamesTest {
-    private static final PostgresSourceDef SOURCE = new PostgresSourceDef(1, "s", List.of(), "p", 0, 0);
+    private static final SourceDef SOURCE = PostgresSourceOptions.define(1, "s", List.of(), "p");
     private static final SqlType PLAN = enumOf("plan", "free", "pro");
     private static final String GRANT = "GRANT SELECT ON s.a TO PUBLIC";
     private static final String GRANT_ALL = "GRANT SELECT ON ALL TABLES IN SCHEMA s TO PUBLIC";
@@ -108,7 +109,9 @@ class UsedNamesTest {
     }
 
     private Verdict verdict(String statement, Layout.Table... present) {
-        return new NameCheck(UsedNames.of(bind(statement), catalog).getFirst()).on(new Layout("", List.of(present)));
+        Bound.Define bound = bind(statement);
+        UsedNames.Statement names = new UsedNames.Statement(bound.changes(), bound.namedTables(), bound.namedEnums());
+        return new NameCheck(UsedNames.of(names, catalog).getFirst()).on(new Layout("", List.of(present)));
     }
 
     private Bound.Define bind(String statement) {

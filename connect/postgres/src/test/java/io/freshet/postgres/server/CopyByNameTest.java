@@ -3,7 +3,6 @@ package io.freshet.postgres.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.freshet.plan.PostgresSourceDef;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.decode.RowQuery;
 import io.freshet.postgres.feed.Schema;
@@ -29,7 +28,7 @@ class CopyByNameTest {
                     "CREATE SCHEMA live; CREATE SCHEMA next; " + other + "; CREATE TABLE live.t (id int PRIMARY KEY);"
                             + "INSERT INTO live.t VALUES (1); CREATE PUBLICATION p FOR TABLE live.t");
             List<Followed> tables = Schema.first(
-                    new PostgresSourceDef(1, "shop", List.of(), "p", 0, 0),
+                    PostgresSourceOptions.define(1, "shop", List.of(), "p"),
                     Publication.describe(session, "p").layout());
             Followed table = tables.getFirst();
             RowQuery query = RowQuery.of(session, table.published());

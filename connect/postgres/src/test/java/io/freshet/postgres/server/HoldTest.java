@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
 import io.freshet.servers.PostgresPrograms;
 import io.freshet.servers.PostgresServer;
 import java.sql.DriverManager;
@@ -314,8 +314,8 @@ class HoldTest {
     }
 
     private static Hold holdFor(String role) {
-        PostgresSourceDef.Server server = new PostgresSourceDef.Server("", 0, "", role, "", Map.of());
-        return new Hold(new PostgresSourceDef(1, "s", List.of(server), "p", 0, 0), 1);
+        ServerUrl server = new ServerUrl("", 0, "", role, "", Map.of());
+        return new Hold(PostgresSourceOptions.define(1, "s", List.of(server), "p"), 1);
     }
 
     private static void assertGateIsOutOfReach(Session session, Hold hold, String function) {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.servers.PostgresServer;
 import java.sql.SQLException;
@@ -110,7 +110,7 @@ class LeaderMarkTest {
                 Sessions sessions = new Sessions(config, leaderOf(4))) {
             admin.execute("CREATE USER idling REPLICATION PASSWORD 'idling'");
             String database = admin.one("SELECT current_database()", row -> row.getString(1));
-            PostgresSourceDef.Server server = Urls.parse(
+            ServerUrl server = Urls.parse(
                     "primary", "postgres://idling:idling@127.0.0.1:%d/%s".formatted(postgres.port(), database), config);
             Callable<String> limit = () -> sessions.openForReplication(server, Duration.ZERO)
                     .one("SHOW idle_session_timeout", row -> row.getString(1));

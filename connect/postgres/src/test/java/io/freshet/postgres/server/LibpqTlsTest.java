@@ -3,7 +3,7 @@ package io.freshet.postgres.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.servers.PostgresPrograms;
 import io.freshet.servers.PostgresServer;
@@ -123,7 +123,7 @@ class LibpqTlsTest {
         }
     }
 
-    private PostgresSourceDef.Server server(String parameters) {
+    private ServerUrl server(String parameters) {
         return Urls.parse("primary", url(parameters), config);
     }
 

@@ -3,7 +3,8 @@ package io.freshet.postgres.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
+import io.freshet.plan.SourceDef;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.servers.PostgresServer;
 import java.sql.SQLException;
@@ -33,7 +34,7 @@ class LoginTest {
     void sessionsKeepToTheFirstOnesCurrency() throws SQLException {
         try (PostgresServer postgres = PostgresServer.start("lc_monetary = 'C'");
                 Sessions sessions = new Sessions(config)) {
-            PostgresSourceDef.Server server = Urls.parse("primary", postgres.url("postgres"), config);
+            ServerUrl server = Urls.parse("primary", postgres.url("postgres"), config);
             sessions.open(server, Duration.ofSeconds(30));
             postgres.execute("postgres", "ALTER DATABASE postgres SET lc_monetary = 'POSIX'");
             assertThat(sessions.open(server, Duration.ofSeconds(30)).all("SHOW lc_monetary", row -> row.getString(1)))
@@ -50,9 +51,8 @@ class LoginTest {
                     CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE t;
                     DO $$ BEGIN EXECUTE 'CREATE OR REPLACE VIEW pg_catalog.pg_roles AS '
                       || replace(pg_get_viewdef('pg_roles'), 'pg_authid.rolreplication', 'false AS rolreplication'); END $$""");
-            PostgresSourceDef.Server server =
-                    Urls.parse("primary", postgres.url("postgres") + "?user=app&password=x", config);
-            PostgresSourceDef source = new PostgresSourceDef(1, "s", List.of(server), "p", 0, 0);
+            ServerUrl server = Urls.parse("primary", postgres.url("postgres") + "?user=app&password=x", config);
+            SourceDef source = PostgresSourceOptions.define(1, "s", List.of(server), "p");
 
             assertThatThrownBy(() -> Prerequisites.check(sessions, source, true, _ -> false))
                     .hasMessageContaining("GRANT rds_replication TO app");

@@ -2,7 +2,7 @@ package io.freshet.postgres.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.servers.PostgresCluster;
 import java.sql.SQLException;
@@ -20,8 +20,7 @@ class StandbySessionTest {
             servers.primary()
                     .execute("postgres", "ALTER ROLE freshet SET default_transaction_isolation = serializable");
             servers.standby().await("EXISTS (SELECT FROM pg_db_role_setting)");
-            PostgresSourceDef.Server standby =
-                    Urls.parse("standby", servers.directUrl(servers.standby(), "postgres"), config);
+            ServerUrl standby = Urls.parse("standby", servers.directUrl(servers.standby(), "postgres"), config);
 
             assertThat(sessions.open(standby, Duration.ZERO).position()).isPositive();
             assertThat(sessions.openForReplication(standby, Duration.ZERO).position())

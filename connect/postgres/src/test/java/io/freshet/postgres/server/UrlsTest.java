@@ -3,8 +3,11 @@ package io.freshet.postgres.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.connect.api.SealedPasswords;
 import io.freshet.core.SqlException;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
+import io.freshet.plan.SourceDef;
+import io.freshet.plan.SourceOption;
 import io.freshet.runtime.config.ClusterConfig;
 import java.sql.SQLException;
 import java.util.List;
@@ -18,11 +21,10 @@ class UrlsTest {
 
     @Test
     void aPasswordIsDecodedAndOnlyTheClustersSecretOpensIt() throws SQLException {
-        PostgresSourceDef.Server server =
-                Urls.parse("primary", "postgresql://me:a%2Fb+c@d@db_1.example/?sslmode=require", config);
+        ServerUrl server = Urls.parse("primary", "postgresql://me:a%2Fb+c@d@db_1.example/?sslmode=require", config);
         ClusterConfig other = ClusterConfig.of(List.of());
-        PostgresSourceDef moved =
-                Urls.resealed(new PostgresSourceDef(1, "s", List.of(server), "p", 0, 0), config, other);
+        SourceDef moved =
+                SealedPasswords.reseal(PostgresSourceOptions.define(1, "s", List.of(server), "p"), config, other);
 
         assertThat(server).hasToString("db_1.example:5432");
         assertThat(server.database()).isEqualTo("me");
@@ -33,14 +35,25 @@ class UrlsTest {
     }
 
     @Test
+    void aSecretOfAnyKindOfSourceIsSealedAgainForAnotherCluster() {
+        ClusterConfig other = ClusterConfig.of(List.of());
+        SourceOption secret = new SourceOption.Secret("token", SealedPasswords.seal("hunter2", config));
+
+        SourceDef moved = SealedPasswords.reseal(new SourceDef(1, "s", "other", List.of(secret)), config, other);
+
+        assertThat(SealedPasswords.open(((SourceOption.Secret) moved.options().getFirst()).sealed(), other))
+                .contains("hunter2");
+    }
+
+    @Test
     void parametersMayGiveAnyPartAndAKeysPasswordIsSealedToo() throws SQLException {
-        PostgresSourceDef.Server server = Urls.parse(
+        ServerUrl server = Urls.parse(
                 "primary",
                 "postgresql://?host=::1&port=6&user=me&dbname=d&sslpassword=hunter2&sslrootcert=system&keepalives=1",
                 config);
         ClusterConfig other = ClusterConfig.of(List.of());
-        PostgresSourceDef moved =
-                Urls.resealed(new PostgresSourceDef(1, "s", List.of(server), "p", 0, 0), config, other);
+        SourceDef moved =
+                SealedPasswords.reseal(PostgresSourceOptions.define(1, "s", List.of(server), "p"), config, other);
 
         assertThat(server).hasToString("[::1]:6");
         assertThat(server.database()).isEqualTo("d");

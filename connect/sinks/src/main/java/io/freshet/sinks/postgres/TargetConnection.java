@@ -6,7 +6,7 @@ import io.freshet.connect.sinks.Permit;
 import io.freshet.connect.sinks.TargetException;
 import io.freshet.connect.sinks.TargetException.Kind;
 import io.freshet.core.SqlState;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Urls;
 import io.freshet.runtime.config.ClusterConfig;
@@ -104,8 +104,7 @@ final class TargetConnection {
     private boolean isInTransaction;
 
     /** Statements run in a transaction until {@link #commit}. */
-    TargetConnection(PostgresSourceDef.Server server, ClusterConfig config, String name, Duration patience)
-            throws SQLException {
+    TargetConnection(ServerUrl server, ClusterConfig config, String name, Duration patience) throws SQLException {
         Properties properties = Urls.properties(server, config);
         properties.setProperty("options", (properties.getProperty("options", "") + AT_LOGIN).strip());
         properties.setProperty("ApplicationName", name);

@@ -10,8 +10,8 @@ import io.freshet.plan.ColumnDef;
 import io.freshet.plan.EarlierCatalog;
 import io.freshet.plan.IndexDef;
 import io.freshet.plan.Plan;
-import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.Premise;
+import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.access.Revocation;
@@ -39,7 +39,7 @@ public final class EarlierEdit {
     private final LongPredicate isAborted;
     private final long version;
     private final SortedSet<String> sources;
-    private final Map<String, PostgresSourceDef> followed = new TreeMap<>();
+    private final Map<String, SourceDef> followed = new TreeMap<>();
     private final Map<Long, Long> revisions;
     private final EarlierTables tables;
     private final EarlierViews views = new EarlierViews();
@@ -135,7 +135,7 @@ public final class EarlierEdit {
 
     private boolean holds(Premise premise) {
         return switch (premise) {
-            case EarlierCatalog.SameSource(PostgresSourceDef source) -> followed.containsValue(source);
+            case EarlierCatalog.SameSource(SourceDef source) -> followed.containsValue(source);
             case EarlierCatalog.SameRevision(long table, int revision) ->
                 tables.withId(table).filter(now -> now.revision() != revision).isEmpty();
             case EarlierCatalog.NoSuccessor(long id, String schema, String name) ->
@@ -184,11 +184,11 @@ public final class EarlierEdit {
         return tables.named(revocation.source(), revocation.table()).map(tables::relationOf);
     }
 
-    private Optional<PostgresSourceDef> followed(long id) {
+    private Optional<SourceDef> followed(long id) {
         return followed.values().stream().filter(source -> source.id() == id).findFirst();
     }
 
-    private void create(PostgresSourceDef source) {
+    private void create(SourceDef source) {
         if (followed(source.id()).isEmpty()) {
             require(release != Release.V0_4
                     || !Set.of("public", "pg_catalog", "information_schema", "freshet")
@@ -198,7 +198,7 @@ public final class EarlierEdit {
         }
     }
 
-    private void drop(PostgresSourceDef source) {
+    private void drop(SourceDef source) {
         Predicate<ViewDef> isOverIt =
                 view -> release != Release.V0_1 && view.sources().contains(source.name());
         require(views.all().stream().noneMatch(isOverIt));
@@ -210,7 +210,7 @@ public final class EarlierEdit {
         roleChanges.add(new RoleChange.SettleRevocations(source.name(), Long.MAX_VALUE));
     }
 
-    private void follow(PostgresSourceDef source, CatalogChange.FollowTables change) {
+    private void follow(SourceDef source, CatalogChange.FollowTables change) {
         require(change.revision() >= revisions.getOrDefault(source.id(), 0L));
         revisions.put(source.id(), change.revision());
         setTables(source.name(), change.tables());

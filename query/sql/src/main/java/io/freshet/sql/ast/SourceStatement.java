@@ -1,16 +1,17 @@
 package io.freshet.sql.ast;
 
+import io.freshet.plan.SourceOption;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A statement about a PostgreSQL source. Its URLs hold passwords, so it must never be logged or kept. */
+/** A statement about a followed source. Its options hold passwords, so it must never be logged or kept. */
 public record SourceStatement(String name, Action action) implements Statement.Unbound {
     public sealed interface Action {}
 
-    public record Create(boolean ifNotExists, Servers servers, String publication) implements Action {}
+    public record Create(boolean ifNotExists, String kind, List<SourceOption.Text> options) implements Action {}
 
     /** {@code ALTER SOURCE ... SET}. */
-    public record Move(Servers servers) implements Action {}
+    public record Alter(List<SourceOption.Text> options) implements Action {}
 
     /**
      * INSTALL HOLD or REMOVE HOLD. A source has no hold until it is installed.
@@ -30,9 +31,6 @@ public record SourceStatement(String name, Action action) implements Statement.U
     public record Reattach() implements Action {}
 
     public record Drop(boolean ifExists, boolean cascade) implements Action {}
-
-    /** With {@code unlimitedSlots}, a server is accepted whose disk the source's slot could fill. */
-    public record Servers(String primary, List<String> standbys, boolean unlimitedSlots) {}
 
     public String tag() {
         return (action instanceof Create ? "CREATE" : action instanceof Drop ? "DROP" : "ALTER") + " SOURCE";

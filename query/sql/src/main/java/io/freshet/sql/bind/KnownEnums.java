@@ -7,8 +7,8 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.InlinedQuery;
 import io.freshet.plan.Plan;
-import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.Reference;
+import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.rel.Lists;
@@ -162,9 +162,7 @@ final class KnownEnums {
 
     /** The present enums, with those of these sources first. */
     private List<Enumeration> near(List<String> sources) {
-        present = present != null
-                ? present
-                : ofSources(Lists.map(List.copyOf(catalog.followed()), PostgresSourceDef::name));
+        present = present != null ? present : ofSources(Lists.map(List.copyOf(catalog.followed()), SourceDef::name));
         return Lists.concat(ofSources(sources), present);
     }
 

@@ -9,8 +9,8 @@ import io.freshet.plan.ColumnDef;
 import io.freshet.plan.ColumnUse;
 import io.freshet.plan.FollowedTables;
 import io.freshet.plan.Plan;
-import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.Reference;
+import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.bound.Environment;
@@ -78,7 +78,7 @@ public final class Replanner {
      */
     public static CatalogChange.FollowTables follow(
             Catalog catalog,
-            PostgresSourceDef source,
+            SourceDef source,
             long revision,
             List<TableDef> tables,
             Set<Long> lost,

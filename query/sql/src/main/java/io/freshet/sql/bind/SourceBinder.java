@@ -6,8 +6,8 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.InlinedDef;
 import io.freshet.plan.InlinedQuery;
-import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.Premise;
+import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
 import io.freshet.plan.ViewDef;
@@ -36,7 +36,7 @@ final class SourceBinder {
         if (statement.action() instanceof SourceStatement.Create create) {
             return create(statement, create.ifNotExists());
         }
-        PostgresSourceDef source = catalog.followed(name).orElse(null);
+        SourceDef source = catalog.followed(name).orElse(null);
         if (source == null) {
             String missing = "source \"" + name + "\" does not exist";
             if (catalog.sources().contains(name)) {
@@ -119,7 +119,7 @@ final class SourceBinder {
     }
 
     private Bound create(SourceStatement statement, boolean ifNotExists) {
-        String objection = PostgresSourceDef.objectionTo(statement.name());
+        String objection = SourceDef.objectionTo(statement.name());
         if (objection != null) {
             throw new SqlException(SqlState.INVALID_SCHEMA_NAME, objection);
         }

@@ -15,10 +15,12 @@ import io.freshet.plan.Dependents;
 import io.freshet.plan.IndexDef;
 import io.freshet.plan.InlinedDef;
 import io.freshet.plan.ObjectKind;
-import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.Property;
 import io.freshet.plan.QualifiedName;
+import io.freshet.plan.ServerUrl;
 import io.freshet.plan.SinkDef;
+import io.freshet.plan.SourceDef;
+import io.freshet.plan.SourceOption;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Trades;
 import io.freshet.plan.ViewDef;
@@ -34,10 +36,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a catalog as the statements that make it again, in a cluster with the same built-in sources. They hold no password. */
@@ -180,23 +184,25 @@ public final class Export {
                 .forEach(this::add);
     }
 
-    private void write(PostgresSourceDef source) {
-        List<String> options = new ArrayList<>();
-        source.servers()
-                .forEach(server ->
-                        options.add((options.isEmpty() ? "primary " : "standby ") + Identifiers.literal(url(server))));
-        options.add("publication " + Identifiers.literal(source.publication()));
-        if (source.slotsLimited() == null) {
-            options.add("unlimited_slots 'accept'");
-        }
-        add("CREATE SOURCE " + Identifiers.quote(source.name()) + " FROM POSTGRES " + list(options));
+    private void write(SourceDef source) {
+        List<String> options = source.options().stream()
+                .flatMap(option -> Stream.ofNullable(
+                                switch (option) {
+                                    case SourceOption.Text text -> text.value();
+                                    case SourceOption.Server server -> url(source.kind(), server.url());
+                                    case SourceOption.Secret _ -> null;
+                                })
+                        .map(value -> option.name() + " " + Identifiers.literal(value)))
+                .toList();
+        add("CREATE SOURCE " + Identifiers.quote(source.name()) + " FROM "
+                + source.kind().toUpperCase(Locale.ROOT) + " " + list(options));
     }
 
     private void write(SinkDef sink) {
         List<String> options = new ArrayList<>();
         String kind = switch (sink.destination()) {
             case SinkDef.Table table -> {
-                options.add("url " + Identifiers.literal(url(table.server())));
+                options.add("url " + Identifiers.literal(url("postgres", table.server())));
                 options.add("table " + Identifiers.literal(table.quoted()));
                 yield "POSTGRES";
             }
@@ -326,13 +332,13 @@ public final class Export {
                 + (column.defaultValue() == null ? "" : " DEFAULT (" + ExprText.exact(column.defaultValue()) + ")");
     }
 
-    private static String url(PostgresSourceDef.Server server) {
+    private static String url(String scheme, ServerUrl server) {
         List<String> parameters = new TreeMap<>(server.parameters())
                 .entrySet().stream()
-                        .filter(each -> !each.getKey().contains("password"))
+                        .filter(each -> !ServerUrl.isSealed(each.getKey()))
                         .map(each -> each.getKey() + "=" + encode(each.getValue()))
                         .toList();
-        return "postgres://" + encode(server.user()) + "@" + server + "/" + encode(server.database())
+        return scheme + "://" + encode(server.user()) + "@" + server + "/" + encode(server.database())
                 + (parameters.isEmpty() ? "" : "?" + String.join("&", parameters));
     }
 

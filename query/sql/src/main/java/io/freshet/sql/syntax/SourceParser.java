@@ -1,17 +1,13 @@
 package io.freshet.sql.syntax;
 
-import io.freshet.core.SqlException;
-import io.freshet.core.SqlState;
+import io.freshet.plan.SourceOption;
 import io.freshet.sql.ast.SourceStatement;
 import io.freshet.sql.syntax.Token.Kind;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
-/** CREATE, ALTER and DROP SOURCE. */
+/** CREATE, ALTER and DROP SOURCE. Which kinds and options there are is for the connectors to say. */
 final class SourceParser {
-    private static final String UNLIMITED_SLOTS = "unlimited_slots";
 
     private final Tokens in;
 
@@ -27,10 +23,8 @@ final class SourceParser {
         if (in.accept("create", "source")) {
             boolean ifNotExists = in.accept("if", "not", "exists");
             String name = in.name();
-            in.expect("from", "postgres");
-            Map<String, List<String>> options = options("primary", "standby", "publication", UNLIMITED_SLOTS);
-            return new SourceStatement(
-                    name, new SourceStatement.Create(ifNotExists, servers(options), only(options, "publication")));
+            in.expect("from");
+            return new SourceStatement(name, new SourceStatement.Create(ifNotExists, in.label(), options()));
         }
         if (in.accept("drop", "source")) {
             boolean ifExists = in.accept("if", "exists");
@@ -43,7 +37,7 @@ final class SourceParser {
 
     private SourceStatement.Action alteration() {
         if (in.accept("set")) {
-            return new SourceStatement.Move(servers(options("primary", "standby", UNLIMITED_SLOTS)));
+            return new SourceStatement.Alter(options());
         }
         if (in.accept("resync")) {
             return new SourceStatement.Resync();
@@ -59,39 +53,15 @@ final class SourceParser {
         return new SourceStatement.SetHold(installed, in.accept("using") ? in.expect(Kind.STRING) : null);
     }
 
-    private Map<String, List<String>> options(String... known) {
-        Map<String, List<String>> options = new HashMap<>();
+    private List<SourceOption.Text> options() {
+        List<SourceOption.Text> options = new ArrayList<>();
         in.expect("(");
         do {
             String option = in.label();
-            if (!List.of(known).contains(option)) {
-                throw new SqlException(
-                        SqlState.SYNTAX_ERROR,
-                        "unknown option \"" + option + "\": the options are " + String.join(", ", known));
-            }
             in.accept("=");
-            options.computeIfAbsent(option, _ -> new ArrayList<>()).add(in.expect(Kind.STRING));
+            options.add(new SourceOption.Text(option, in.expect(Kind.STRING)));
         } while (in.accept(","));
         in.expect(")");
         return options;
-    }
-
-    private static SourceStatement.Servers servers(Map<String, List<String>> options) {
-        String unlimited = options.containsKey(UNLIMITED_SLOTS) ? only(options, UNLIMITED_SLOTS) : "refuse";
-        if (!unlimited.matches("accept|refuse")) {
-            throw new SqlException(
-                    SqlState.INVALID_PARAMETER_VALUE,
-                    "the option \"" + UNLIMITED_SLOTS + "\" must be 'accept' or 'refuse'");
-        }
-        return new SourceStatement.Servers(
-                only(options, "primary"), options.getOrDefault("standby", List.of()), unlimited.equals("accept"));
-    }
-
-    private static String only(Map<String, List<String>> options, String name) {
-        List<String> values = options.getOrDefault(name, List.of());
-        if (values.size() != 1) {
-            throw new SqlException(SqlState.SYNTAX_ERROR, "the option \"" + name + "\" must be given once");
-        }
-        return values.getFirst();
     }
 }

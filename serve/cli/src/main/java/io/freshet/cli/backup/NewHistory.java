@@ -10,16 +10,16 @@ import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.machines.Placer;
 import io.freshet.cli.machines.Steering;
 import io.freshet.cli.status.Admin;
+import io.freshet.connect.api.SealedPasswords;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.CreationOrder;
 import io.freshet.plan.EarlierSwaps;
 import io.freshet.plan.Padding;
-import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.Property;
+import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Trades;
-import io.freshet.postgres.server.Urls;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.Blueprint;
 import io.freshet.runtime.config.ClusterConfig;
@@ -207,9 +207,9 @@ public final class NewHistory {
         Catalog catalog = new Trades(EarlierSwaps.areDueIn(saved) ? saved.apply(EarlierSwaps.conversion(saved)) : saved)
                 .asStated();
         List<CatalogChange> changes = new ArrayList<>();
-        // A PostgreSQL source has no rows in the backup, and starts with a new snapshot once all else is defined.
-        List<PostgresSourceDef> followed = catalog.followed().stream()
-                .map(source -> Urls.resealed(source, original, config))
+        // A followed source has no rows in the backup, and starts with a new snapshot once all else is defined.
+        List<SourceDef> followed = catalog.followed().stream()
+                .map(source -> SealedPasswords.reseal(source, original, config))
                 .toList();
         followed.forEach(source -> changes.add(new CatalogChange.CreateSource(source.onHold())));
         catalog.tables().forEach(table -> changes.add(new CatalogChange.CreateTable(table)));

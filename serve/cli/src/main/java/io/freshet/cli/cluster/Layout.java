@@ -3,7 +3,7 @@ package io.freshet.cli.cluster;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.bench.data.Workload;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
@@ -43,7 +43,7 @@ public record Layout(List<String> sources, int shards, int workers, int gateways
 
     public static void requireSourceNames(List<String> sources) {
         for (String source : sources) {
-            String objection = PostgresSourceDef.objectionTo(source);
+            String objection = SourceDef.objectionTo(source);
             require(objection == null, String.valueOf(objection));
             require(sources.indexOf(source) == sources.lastIndexOf(source), "the source " + source + " is named twice");
         }

@@ -1,12 +1,12 @@
 package io.freshet.cli.node;
 
+import io.freshet.connect.api.Connectors;
 import io.freshet.connect.capture.CaptureNode;
+import io.freshet.connect.capture.CaptureProbes;
 import io.freshet.controller.ControllerNode;
 import io.freshet.core.ClusterVersion;
 import io.freshet.gateway.GatewayNode;
 import io.freshet.postgres.PostgresConnector;
-import io.freshet.postgres.PostgresSources;
-import io.freshet.postgres.probe.PostgresProbes;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.config.ClusterConfig;
@@ -70,14 +70,15 @@ public final class NodeMain {
     }
 
     static Node start(Env env) {
+        Connectors connectors = new Connectors(new PostgresConnector(env));
         return switch (env.self().role()) {
-            case CONTROLLER -> ControllerNode.start(env, new PostgresProbes());
+            case CONTROLLER -> ControllerNode.start(env, new CaptureProbes(connectors));
             case STORE -> StoreNode.start(env);
             case WORKER -> WorkerNode.start(env);
             case SOURCE -> SourceVoterNode.start(env);
             case REPLICA -> ReplicaNode.start(env);
-            case GATEWAY -> GatewayNode.start(env, PostgresSources::new, new RealTargets(env));
-            case CAPTURE -> CaptureNode.start(env, new PostgresConnector(env));
+            case GATEWAY -> GatewayNode.start(env, connectors, new RealTargets(env));
+            case CAPTURE -> CaptureNode.start(env, connectors);
             case TOOL -> throw new IllegalArgumentException("a tool is not a node that can be run");
         };
     }

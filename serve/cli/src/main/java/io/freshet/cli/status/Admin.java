@@ -7,7 +7,7 @@ import io.freshet.consensus.client.KnownMoves;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.core.ClusterVersion;
 import io.freshet.core.Versions;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.ForwardingEnv;
 import io.freshet.runtime.NodeStatus;
@@ -224,7 +224,7 @@ public final class Admin implements AutoCloseable {
     /** Orders a voter to stop waiting to hear from a lost one. A capture node is a voter of every PostgreSQL source. */
     public void goOn(String voter, GoOnWithout order) {
         if (config().node(voter).role() == Role.CAPTURE) {
-            for (PostgresSourceDef source : controller().refreshCatalog().join().followed()) {
+            for (SourceDef source : controller().refreshCatalog().join().followed()) {
                 call(
                         ForwardingEnv.withInstances(env, _ -> CaptureProtocol.instanceOf(source)),
                         voter,

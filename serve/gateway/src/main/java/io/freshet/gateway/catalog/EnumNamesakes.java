@@ -4,7 +4,7 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeDetail.Enumeration;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +23,7 @@ final class EnumNamesakes {
 
     EnumNamesakes(Catalog catalog) {
         Map<Integer, Enumeration> firsts = new HashMap<>();
-        for (PostgresSourceDef source : catalog.followed()) {
+        for (SourceDef source : catalog.followed()) {
             catalog.tablesOf(source.name()).stream()
                     .flatMap(table -> table.visibleColumns().stream())
                     .map(column -> column.type().scalar())

@@ -1,6 +1,6 @@
 package io.freshet.gateway.cluster;
 
-import io.freshet.connect.api.SourceAdmin;
+import io.freshet.connect.api.Connectors;
 import io.freshet.connect.capture.log.CaptureClient;
 import io.freshet.connect.sinks.SinkAdmin;
 import io.freshet.controller.client.CatalogWriter;
@@ -24,11 +24,10 @@ import io.freshet.mirror.ViewRows;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.FollowedTables;
 import io.freshet.plan.NameSearch;
-import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.Premise;
+import io.freshet.plan.SourceDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
-import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.source.SourceProbe;
 import io.freshet.source.SourceReader;
 import io.freshet.source.SourceWitnesses;
@@ -39,7 +38,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +67,7 @@ public final class Cluster {
     private final Meters meters;
     private final Throttle throttle;
     private final TransactionIds transactionIds;
-    private final Function<ClusterConfig, SourceAdmin> admins;
+    private final Connectors connectors;
     private final SourceWitnesses witnesses;
     private final SinkAdmin sinkAdmin;
     private final FailingRows failingRows = new FailingRows(this);
@@ -95,10 +93,10 @@ public final class Cluster {
             Throttle throttle,
             TransactionIds transactionIds,
             SourceWitnesses witnesses,
-            Function<ClusterConfig, SourceAdmin> admins,
+            Connectors connectors,
             SinkAdmin sinkAdmin) {
         this.sinkAdmin = sinkAdmin;
-        this.admins = admins;
+        this.connectors = connectors;
         this.witnesses = witnesses;
         this.transactionIds = transactionIds;
         this.env = env;
@@ -125,8 +123,8 @@ public final class Cluster {
     }
 
     /** Its methods block, so they are for other threads. */
-    public SourceAdmin sourceAdmin() {
-        return admins.apply(env.config());
+    public Connectors connectors() {
+        return connectors;
     }
 
     /** Its methods block too. */
@@ -173,7 +171,7 @@ public final class Cluster {
         if (settings.uncheckedSources().isEmpty() || catalog().followed().isEmpty()) {
             return Futures.done();
         }
-        List<PostgresSourceDef> unchecked = read.get().stream()
+        List<SourceDef> unchecked = read.get().stream()
                 .filter(settings.uncheckedSources()::contains)
                 .flatMap(source -> catalog().followed(source).stream())
                 .toList();
@@ -198,7 +196,8 @@ public final class Cluster {
         Map<String, Long> positions = frontier.toMap();
         positions.replaceAll((source, position) -> catalog()
                 .followed(source)
-                .map(followed -> capture(followed).surelyPast(position))
+                .map(followed ->
+                        capture(followed).surelyPast(connectors.of(followed).frontierOf(position)))
                 .orElse(position));
         return Frontier.of(positions);
     }
@@ -419,8 +418,8 @@ public final class Cluster {
         }
     }
 
-    /** The way to a PostgreSQL source's log. */
-    public CaptureClient capture(PostgresSourceDef source) {
+    /** The way to a followed source's log. */
+    public CaptureClient capture(SourceDef source) {
         return captures.computeIfAbsent(source.id(), id -> {
             CaptureClient client = new CaptureClient(env, source);
             closeWhenDropped(source, client);
@@ -428,7 +427,7 @@ public final class Cluster {
         });
     }
 
-    private void closeWhenDropped(PostgresSourceDef source, CaptureClient client) {
+    private void closeWhenDropped(SourceDef source, CaptureClient client) {
         env.schedule(HEAD_TIMEOUT, () -> {
             if (catalog().followed().stream().anyMatch(listed -> listed.id() == source.id())) {
                 closeWhenDropped(source, client);

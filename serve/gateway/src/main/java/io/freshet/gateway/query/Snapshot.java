@@ -11,8 +11,8 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.mirror.Pin;
 import io.freshet.plan.Catalog;
-import io.freshet.plan.PostgresSourceDef;
 import io.freshet.plan.Premise;
+import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import java.time.Duration;
@@ -239,7 +239,7 @@ public final class Snapshot implements AutoCloseable {
 
     /** Like a view that is filling, a PostgreSQL source that is new, being copied or named in the least frontier makes a first read wait. */
     private boolean isWorthWaitingFor(String source, Frontier atLeast) {
-        PostgresSourceDef followed = cluster.catalog().followed(source).orElse(null);
+        SourceDef followed = cluster.catalog().followed(source).orElse(null);
         if (used || followed == null) {
             return false;
         }

@@ -18,7 +18,8 @@ import io.freshet.gateway.transaction.ClosingSwitches;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
+import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.access.Revocation;
 import io.freshet.plan.access.RoleChange;
@@ -101,7 +102,8 @@ final class FollowedNames {
      * @return the statement, as it is to be carried out
      */
     CompletableFuture<Bound.Define> checkTables(Job job, Bound.Define define, Catalog bound) {
-        List<UsedNames> used = UsedNames.of(define, bound);
+        List<UsedNames> used = UsedNames.of(
+                new UsedNames.Statement(define.changes(), define.namedTables(), define.namedEnums()), bound);
         FollowedViews inputs = new FollowedViews(session, define, bound);
         return (used.isEmpty() ? CompletableFuture.completedFuture(define) : checkNames(job, define, used))
                 .thenCompose(checked -> inputs.requireUnaltered(job).thenApply(_ -> checked));
@@ -233,24 +235,23 @@ final class FollowedNames {
 
     /** After a failover the old primary may still answer as one, so the capture nodes' choice counts if it is known. */
     private CompletableFuture<Verdict> askPrimary(Job job, UsedNames names) {
-        PostgresSourceDef source =
+        SourceDef source =
                 session.cluster.catalog().followed(names.source().name()).orElse(names.source());
         SourceStatus status = statusOf(source);
         SourceStatus.Primary primary = status == null ? null : status.primary();
-        List<PostgresSourceDef.Server> servers =
-                primary != null && source.servers().contains(primary.server())
-                        ? List.of(primary.server())
-                        : source.servers();
-        return job.offload(() -> session.cluster.sourceAdmin().check(names, servers));
+        List<ServerUrl> servers = primary != null && source.servers().contains(primary.server())
+                ? List.of(primary.server())
+                : source.servers();
+        return job.offload(() -> session.cluster.connectors().of(source).admin().check(names, servers));
     }
 
-    private @Nullable SourceStatus statusOf(PostgresSourceDef source) {
+    private @Nullable SourceStatus statusOf(SourceDef source) {
         return session.cluster.capture(source).status();
     }
 
     private List<String> followedSources() {
         return session.cluster.catalog().followed().stream()
-                .map(PostgresSourceDef::name)
+                .map(SourceDef::name)
                 .toList();
     }
 

@@ -1,5 +1,7 @@
 package io.freshet.gateway.session;
 
+import io.freshet.connect.api.Connectors;
+import io.freshet.connect.api.GivenOptions;
 import io.freshet.connect.api.SourceAdmin;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -9,7 +11,9 @@ import io.freshet.gateway.transaction.Definitions;
 import io.freshet.gateway.transaction.Transaction;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
+import io.freshet.plan.SourceOption;
+import io.freshet.runtime.config.Role;
 import io.freshet.sql.ast.SourceStatement;
 import io.freshet.sql.bound.Bound;
 import java.util.List;
@@ -20,11 +24,11 @@ import java.util.stream.Stream;
 /** Runs CREATE, ALTER and DROP SOURCE. They reach other servers, so each is a transaction of its own. */
 final class SourceChanges {
     private final Session session;
-    private final SourceAdmin servers;
+    private final Connectors connectors;
 
     SourceChanges(Session session) {
         this.session = session;
-        this.servers = session.cluster.sourceAdmin();
+        this.connectors = session.cluster.connectors();
     }
 
     CompletableFuture<Result> run(Job job, Bound.ManageSource bound, Catalog catalog) {
@@ -35,14 +39,12 @@ final class SourceChanges {
             throw new SqlException(
                     SqlState.ACTIVE_SQL_TRANSACTION, statement.tag() + " cannot run inside a transaction block");
         }
-        Supplier<PostgresSourceDef> source =
-                () -> catalog.followed(statement.name()).orElseThrow();
+        Supplier<SourceDef> source = () -> catalog.followed(statement.name()).orElseThrow();
+        Supplier<SourceAdmin> servers = () -> connectors.of(source.get()).admin();
         CompletableFuture<?> done = switch (statement.action()) {
-            case SourceStatement.Create(boolean _, SourceStatement.Servers urls, String publication) ->
-                job.offload(() -> servers.create(bound.id(), statement.name(), listing(urls), publication))
-                        .thenCompose(outcome -> commit(job, bound, outcome));
-            case SourceStatement.Move(SourceStatement.Servers urls) ->
-                job.offload(() -> servers.move(source.get(), listing(urls)))
+            case SourceStatement.Create create -> create(job, bound, create);
+            case SourceStatement.Alter(List<SourceOption.Text> options) ->
+                job.offload(() -> servers.get().alter(source.get(), new GivenOptions(options)))
                         .thenCompose(move -> commit(job, bound, move.outcome())
                                 .thenCompose(after -> tidy(
                                         job,
@@ -59,7 +61,7 @@ final class SourceChanges {
                                 List.of()));
             case SourceStatement.SetHold(boolean installed, String owner) ->
                 // It can't be called back, so a cancel must not be answered while it may yet take effect.
-                job.offloadToTheEnd(() -> servers.setHold(source.get(), owner, installed))
+                job.offloadToTheEnd(() -> servers.get().setHold(source.get(), owner, installed))
                         .thenAccept(notices -> notices.forEach(session::notice));
             case SourceStatement.Reattach _ -> throw new IllegalStateException("REATTACH only changes the catalog");
             case SourceStatement.Drop _ -> {
@@ -74,14 +76,23 @@ final class SourceChanges {
                                         .isPresent())
                         .thenCompose(stays -> stays
                                 ? dropped
-                                : tidy(job, () -> servers.remove(source.get())).thenCompose(_ -> dropped));
+                                : tidy(job, () -> servers.get().remove(source.get()))
+                                        .thenCompose(_ -> dropped));
             }
         };
         return done.thenApply(_ -> new Result.Tag(statement.tag()));
     }
 
-    private static SourceAdmin.Listing listing(SourceStatement.Servers urls) {
-        return new SourceAdmin.Listing(urls.primary(), urls.standbys(), urls.unlimitedSlots());
+    private CompletableFuture<Catalog> create(Job job, Bound.ManageSource bound, SourceStatement.Create create) {
+        SourceAdmin servers = connectors.forNewSource(create.kind()).admin();
+        if (session.cluster.env().config().names(Role.CAPTURE).isEmpty()) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "a followed source needs three nodes with the role \"capture\", and this cluster has none");
+        }
+        return job.offload(
+                        () -> servers.create(bound.id(), bound.statement().name(), new GivenOptions(create.options())))
+                .thenCompose(outcome -> commit(job, bound, outcome));
     }
 
     private CompletableFuture<Catalog> commit(Job job, Bound.ManageSource bound, SourceAdmin.Outcome outcome) {

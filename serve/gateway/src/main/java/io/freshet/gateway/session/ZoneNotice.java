@@ -11,7 +11,7 @@ import io.freshet.gateway.settings.Setting;
 import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.Plan;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.bound.Bound;
 import java.time.Duration;
@@ -34,7 +34,7 @@ record ZoneNotice(Session session, Job job, CachedStatement statement) {
             return given;
         }
         for (String name : view.sources()) {
-            PostgresSourceDef source = session.cluster.catalog().followed(name).orElse(null);
+            SourceDef source = session.cluster.catalog().followed(name).orElse(null);
             if (source != null && mayDependOnZone(view.plan())) {
                 CompletableFuture<Optional<String>> asked = zoneOf(source);
                 given = given.thenCompose(_ -> asked)
@@ -46,12 +46,12 @@ record ZoneNotice(Session session, Job job, CachedStatement statement) {
         return given;
     }
 
-    private CompletableFuture<Optional<String>> zoneOf(PostgresSourceDef source) {
-        return job.offload(() -> session.cluster.sourceAdmin().defaultZone(source))
+    private CompletableFuture<Optional<String>> zoneOf(SourceDef source) {
+        return job.offload(() -> session.cluster.connectors().of(source).admin().defaultZone(source))
                 .applyToEither(job.sleep(PATIENCE).thenApply(_ -> Optional.empty()), zone -> zone);
     }
 
-    private CompletableFuture<Done> compare(ViewDef view, PostgresSourceDef source, String zone) {
+    private CompletableFuture<Done> compare(ViewDef view, SourceDef source, String zone) {
         return Futures.attempt(() -> session.server
                         .statements()
                         .plan(job, statement, session.transactions.current(), SessionZones.spelling(zone)))

@@ -6,7 +6,7 @@ import io.freshet.expr.SqlType;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import io.freshet.source.SourceProbe;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +24,7 @@ record SourceRow(
         String name,
         @Nullable Long head,
         boolean reachable,
-        @Nullable PostgresSourceDef followed,
+        @Nullable SourceDef followed,
         @Nullable SourceStatus status,
         @Nullable String waitingFor,
         boolean showsServers) {
@@ -32,7 +32,7 @@ record SourceRow(
             .column("name", SqlType.TEXT, SourceRow::name)
             .column("head", SqlType.INT8, SourceRow::head)
             .column("reachable", SqlType.BOOLEAN, SourceRow::reachable)
-            .column("kind", SqlType.TEXT, row -> row.followed == null ? "built-in" : "postgres")
+            .column("kind", SqlType.TEXT, row -> row.followed == null ? "built-in" : row.followed.kind())
             .column(
                     "state",
                     SqlType.TEXT,
@@ -60,7 +60,7 @@ record SourceRow(
                     Frontier seen = cluster.controller().heads();
                     Long head = summary.map(SourceProbe.Summary::head)
                             .orElse(seen.has(name) ? Long.valueOf(seen.position(name)) : null);
-                    PostgresSourceDef followed = caller.catalog().followed(name).orElse(null);
+                    SourceDef followed = caller.catalog().followed(name).orElse(null);
                     SourceStatus status =
                             followed == null ? null : cluster.capture(followed).status();
                     boolean answers = followed == null

@@ -7,10 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.freshet.connect.api.Chunk;
 import io.freshet.connect.api.Observation;
 import io.freshet.connect.api.Part;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
 import io.freshet.postgres.copy.ChunkReaders;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.feed.Schema;
+import io.freshet.postgres.server.PostgresSourceOptions;
 import io.freshet.postgres.server.Publication;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
@@ -198,10 +199,10 @@ class PostgresMembersTest {
                         "CREATE TABLE b (id int PRIMARY KEY); INSERT INTO t VALUES (1); INSERT INTO b VALUES (2)",
                         "DROP PUBLICATION freshet; CREATE PUBLICATION freshet FOR TABLE t");
                 Sessions sessions = new Sessions(config)) {
-            PostgresSourceDef.Server server = Urls.parse("primary", source.primary.url(source.name), config);
+            ServerUrl server = Urls.parse("primary", source.primary.url(source.name), config);
             Session session = sessions.open(server, Duration.ZERO);
             List<Followed> tables = Schema.first(
-                    new PostgresSourceDef(1, source.name, List.of(server), "freshet", 0, 0),
+                    PostgresSourceOptions.define(1, source.name, List.of(server), "freshet"),
                     Publication.describe(session, "freshet").layout());
             Followed table = tables.getFirst();
             source.write("ALTER TABLE t ATTACH PARTITION b FOR VALUES IN (2)");

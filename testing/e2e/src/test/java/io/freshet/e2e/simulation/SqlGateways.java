@@ -1,5 +1,6 @@
 package io.freshet.e2e.simulation;
 
+import io.freshet.connect.api.Connectors;
 import io.freshet.connect.sinks.Endings;
 import io.freshet.connect.sinks.SinkAdmin;
 import io.freshet.gateway.activity.SessionDirectory;
@@ -11,7 +12,7 @@ import io.freshet.gateway.limit.Throttle;
 import io.freshet.gateway.session.SqlServer;
 import io.freshet.gateway.subscribe.Feeds;
 import io.freshet.plan.Catalog;
-import io.freshet.postgres.PostgresSources;
+import io.freshet.postgres.PostgresConnector;
 import io.freshet.runtime.Env;
 import io.freshet.sim.Simulation;
 import io.freshet.sinks.RealTargets;
@@ -61,7 +62,7 @@ final class SqlGateways {
                 throttle,
                 new TransactionIds(env, gateway.controller()),
                 SourceWitnesses.start(env),
-                PostgresSources::new,
+                new Connectors(new PostgresConnector(env)),
                 new SinkAdmin(env, targets, new Endings(env, gateway.controller(), targets)));
         servers.put(
                 env.self().name(),

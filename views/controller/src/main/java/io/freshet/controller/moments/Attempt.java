@@ -126,6 +126,7 @@ final class Attempt {
             case Verdict.Moved _ -> {}
             case Verdict.MovedTo(long position) -> report(Map.of(source.name(), position));
             case Verdict.Deferred later -> deferred.put(source, later);
+            case Verdict.StoodAt(long position) -> confirmed.put(source.name(), position);
         }
         if (reported >= 0 || (unanswered.isEmpty() && deferred.isEmpty())) {
             report();

@@ -12,7 +12,7 @@ import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.FollowedTables;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
 import io.freshet.sql.bind.Replanner;
 import java.time.Duration;
@@ -42,7 +42,7 @@ final class CatalogSync {
     private static final Set<SqlState> RACES =
             EnumSet.of(SqlState.SERIALIZATION_FAILURE, SqlState.UNDEFINED_TABLE, SqlState.UNDEFINED_COLUMN);
 
-    private final PostgresSourceDef source;
+    private final SourceDef source;
     private final ControllerClient controller;
     private final Env env;
     private final FrozenViews stores;
@@ -53,7 +53,7 @@ final class CatalogSync {
     private List<String> failures = List.of();
     private long failuresVersion = -1;
 
-    CatalogSync(Env env, PostgresSourceDef source, ControllerClient controller, FrozenViews stores) {
+    CatalogSync(Env env, SourceDef source, ControllerClient controller, FrozenViews stores) {
         this.stores = stores;
         this.env = env;
         this.source = source;

@@ -14,6 +14,9 @@ final class ChunkRequest {
     final long askedAtNanos;
     Observation.@Nullable Read answer;
 
+    /** Where a range of keys ends, once that is known. */
+    Observation.@Nullable Bounded bounded;
+
     /** False once its copy has ended, or its table may have been altered as it was read. */
     boolean trusted = true;
 

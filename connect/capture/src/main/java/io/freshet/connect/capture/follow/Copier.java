@@ -181,7 +181,9 @@ final class Copier {
     void onAnswer(Observation.Answer answer) {
         ChunkRequest request = chunks.get(answer.request());
         CopyJob pinning = pins.get(answer.request());
-        if (request != null && request.trusted && answer instanceof Observation.Read read) {
+        if (answer instanceof Observation.Bounded bounded) {
+            Check.notNull(request, "the chunk").bounded = bounded;
+        } else if (request != null && request.trusted && answer instanceof Observation.Read read) {
             request.answer = read;
             request.job.onRead(
                     request.chunk.rows(),
@@ -190,6 +192,7 @@ final class Copier {
                     chunkBytes());
             expedite(read.upto());
         } else if (request != null) {
+            request.job.dependingOn(request).forEach(this::distrust);
             forget(request);
             if (request.trusted && answer instanceof Observation.Refused refused) {
                 onRefused(request.job, request.chunk, refused);
@@ -272,7 +275,7 @@ final class Copier {
         } else if (job.needsPin() && job.pin == null) {
             pin(job);
         } else if (job.pin == null || (job.pin.hasMet() && job.chunks.isEmpty())) {
-            Chunk.Range range = job.nextRange();
+            Chunk.Rows range = job.nextRange();
             if (range != null) {
                 ask(job, range, job.after(attempt.head()));
             }
@@ -374,7 +377,7 @@ final class Copier {
     }
 
     private void log(ChunkRequest request) {
-        if (!request.isPassedBy(attempt.head())) {
+        if (!request.trusted || !request.isPassedBy(attempt.head()) || !request.job.isDue(request)) {
             return;
         }
         CopyJob job = request.job;
@@ -392,6 +395,12 @@ final class Copier {
             Command.Copied copied = new Command.Copied(job.copy.id(), segment, from, to, read.end(), read.rows());
             attempt.append(copied);
             job.copy = job.copy.after(copied);
+        } else if (request.chunk.rows() instanceof Chunk.KeyRange range) {
+            Observation.Bounded end = Check.notNull(request.bounded, "the chunk's end");
+            Command.CopiedUpto copied =
+                    new Command.CopiedUpto(job.copy.id(), range.segment(), end.upto(), read.rows(), end.rowsLeft());
+            attempt.append(copied);
+            job.copy = job.copy.after(copied);
         }
         job.lastCommand = attempt.appended();
         job.onProgress();
@@ -400,7 +409,9 @@ final class Copier {
 
     /** One that is still being read keeps its session until it is answered. */
     private void distrust(ChunkRequest request) {
+        List<ChunkRequest> later = request.job.dependingOn(request);
         request.trusted = false;
+        later.reversed().forEach(this::distrust);
         if (request.answer != null) {
             forget(request);
         }

@@ -1,6 +1,7 @@
 package io.freshet.connect.capture.follow;
 
 import io.freshet.connect.api.Chunk;
+import io.freshet.connect.api.Observation;
 import io.freshet.connect.api.Part;
 import io.freshet.connect.capture.log.PartCopy;
 import io.freshet.connect.capture.log.Spans;
@@ -109,30 +110,71 @@ final class CopyJob {
         return keys;
     }
 
-    /** The next addresses to ask for. A segment's first chunk goes alone, since it tells where the segment ends. */
-    Chunk.@Nullable Range nextRange() {
+    /** The next rows to ask for, if any can be now. */
+    Chunk.@Nullable Rows nextRange() {
         for (Part.Segment segment : copy.part().segments()) {
-            Spans asked = copy.doneIn(segment.id());
-            for (ChunkRequest request : chunks) {
-                if (request.trusted
-                        && request.chunk.rows() instanceof Chunk.Range(long id, long from, long to)
-                        && id == segment.id()) {
-                    asked = asked.with(from, to)
-                            .with(request.answer == null ? Spans.END : request.answer.end(), Spans.END);
-                }
-            }
-            long from = asked.gapStart();
-            if (from != Spans.END && (asked.equals(Spans.NONE) || asked.tail() != Spans.END)) {
-                return new Chunk.Range(segment.id(), from, Math.min(asked.gapEnd(), from + addresses));
+            Chunk.Rows next = segment.byKey() ? nextKeys(segment.id()) : nextAddresses(segment.id());
+            if (next != null) {
+                return next;
             }
         }
         return null;
     }
 
+    /** The log keeps one bound for a segment, so its ranges of keys are logged in their order. */
+    boolean isDue(ChunkRequest request) {
+        return !(request.chunk.rows() instanceof Chunk.KeyRange range)
+                || keyRangesIn(range.segment()).indexOf(request) == 0;
+    }
+
+    /** The ranges of keys that go on from this one's end. If it is read again, it may end elsewhere. */
+    List<ChunkRequest> dependingOn(ChunkRequest request) {
+        if (request.trusted && request.chunk.rows() instanceof Chunk.KeyRange range) {
+            List<ChunkRequest> all = keyRangesIn(range.segment());
+            return all.subList(all.indexOf(request) + 1, all.size());
+        }
+        return List.of();
+    }
+
+    /** A segment's first chunk goes alone, since it tells where the segment ends. */
+    private Chunk.@Nullable Range nextAddresses(long segment) {
+        Spans asked = copy.doneIn(segment);
+        for (ChunkRequest request : chunks) {
+            if (request.trusted
+                    && request.chunk.rows() instanceof Chunk.Range(long id, long from, long to)
+                    && id == segment) {
+                asked = asked.with(from, to).with(request.answer == null ? Spans.END : request.answer.end(), Spans.END);
+            }
+        }
+        long from = asked.gapStart();
+        return from != Spans.END && (asked.equals(Spans.NONE) || asked.tail() != Spans.END)
+                ? new Chunk.Range(segment, from, Math.min(asked.gapEnd(), from + addresses))
+                : null;
+    }
+
+    private Chunk.@Nullable KeyRange nextKeys(long segment) {
+        List<ChunkRequest> asked = keyRangesIn(segment);
+        if (asked.isEmpty()) {
+            return copy.doneIn(segment).gapStart() == Spans.END
+                    ? null
+                    : new Chunk.KeyRange(segment, copy.bounds().get(segment), addresses);
+        }
+        Observation.Bounded last = asked.getLast().bounded;
+        return last == null || last.upto() == null ? null : new Chunk.KeyRange(segment, last.upto(), addresses);
+    }
+
+    private List<ChunkRequest> keyRangesIn(long segment) {
+        return chunks.stream()
+                .filter(request -> request.trusted
+                        && request.chunk.rows() instanceof Chunk.KeyRange range
+                        && range.segment() == segment)
+                .toList();
+    }
+
     /** Sizes later chunks by one that has been read. Under a row filter, few bytes may take long. */
     void onRead(Chunk.Rows rows, long bytes, long nanos, int wantedBytes) {
-        if (rows instanceof Chunk.Range range) {
-            long asked = range.to() - range.from();
+        if (!(rows instanceof Chunk.Named)) {
+            long asked = rows.size();
             double inTime = (double) asked * CHUNK_TIME.toNanos() / (nanos + 1);
             double least = Math.min(FIRST_ADDRESSES, (double) asked * SMALL_BYTES / (bytes + 1));
             double inRoom = asked * Math.min(MOST_GROWTH, (double) wantedBytes / (bytes + 1));
@@ -141,9 +183,10 @@ final class CopyJob {
     }
 
     void onTooBig(Chunk.Rows rows) {
+        long fewer = Math.max(1, rows.size() / MOST_GROWTH);
         switch (rows) {
-            case Chunk.Range range -> addresses = Math.max(1, (range.to() - range.from()) / MOST_GROWTH);
-            case Chunk.Named named -> keys = Math.max(1, named.keys().size() / MOST_GROWTH);
+            case Chunk.Range _, Chunk.KeyRange _ -> addresses = fewer;
+            case Chunk.Named _ -> keys = Math.toIntExact(fewer);
         }
     }
 }

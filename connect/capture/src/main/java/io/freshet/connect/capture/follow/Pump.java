@@ -3,7 +3,7 @@ package io.freshet.connect.capture.follow;
 import io.freshet.connect.api.Change;
 import io.freshet.connect.api.Connection;
 import io.freshet.connect.api.Connector;
-import io.freshet.connect.api.Mark;
+import io.freshet.connect.api.Cursor;
 import io.freshet.connect.api.Observation;
 import io.freshet.connect.api.Stall;
 import io.freshet.connect.capture.log.Command;
@@ -89,9 +89,9 @@ final class Pump {
                                     ? edits
                                     : sift(Changes.of(edits), committed, new RowBuilder())
                                             .toBytes()));
-                case Change.Seal(Mark mark) -> {
-                    copier.onCommit(attempt.head(), mark.end(), mark.xid());
-                    attempt.append(new Command.Seal(mark.end(), mark.xid(), mark));
+                case Change.Seal(long position, int id, Cursor cursor) -> {
+                    copier.onCommit(attempt.head(), position, id);
+                    attempt.append(new Command.Seal(position, id, cursor));
                 }
                 case Change.Draft(byte[] edits) -> drafts.add(edits);
                 case Change.Withdrawal _ -> drafts.withdraw();
@@ -166,7 +166,7 @@ final class Pump {
             }
             edits = kept.toBytes();
         }
-        attempt.append(new Command.Commits(whole.positions(), whole.ids(), ends, edits, whole.upto(), whole.mark()));
+        attempt.append(new Command.Commits(whole.positions(), whole.ids(), ends, edits, whole.upto(), whole.cursor()));
     }
 
     private boolean isCalm() {

@@ -3,6 +3,7 @@ package io.freshet.connect.capture.follow;
 import io.freshet.connect.api.Confidential;
 import io.freshet.connect.api.Connector;
 import io.freshet.connect.api.Origin;
+import io.freshet.connect.api.ProbeReadings;
 import io.freshet.connect.api.ReusedPositions;
 import io.freshet.connect.api.SourceStatus;
 import io.freshet.connect.api.Stall;
@@ -13,7 +14,7 @@ import io.freshet.connect.capture.log.Intake;
 import io.freshet.connect.capture.log.Revision;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.plan.Catalog;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import java.time.Duration;
@@ -38,7 +39,7 @@ public final class SourceFollower implements Feeder {
             "the capture nodes' disks are nearly full. Free some space on their machines, and it goes on by itself";
 
     private final Env env;
-    private final PostgresSourceDef source;
+    private final SourceDef source;
     private final Intake intake;
     private final CatalogSync catalog;
     private final Supplier<@Nullable String> shortage;
@@ -59,7 +60,7 @@ public final class SourceFollower implements Feeder {
      */
     public SourceFollower(
             Env env,
-            PostgresSourceDef source,
+            SourceDef source,
             Intake intake,
             Connector connector,
             ControllerClient controller,
@@ -73,15 +74,15 @@ public final class SourceFollower implements Feeder {
         this.standing = intake.standing();
         this.relapses = new Relapses(env);
         this.link = connector.link(env, source, new Host());
-        this.meters = new SourceMeters(env.metrics(), source.name());
+        this.meters = new SourceMeters(env.metrics(), source);
         this.reporter = env.every(REPORT_PERIOD, this::report);
         this.current = newTry();
         begin();
     }
 
     @Override
-    public void want(long ticket, long position) {
-        link.probe(ticket, position);
+    public ProbeReadings probe(long ticket, byte[] readings) {
+        return link.probe(ticket, readings);
     }
 
     @Override

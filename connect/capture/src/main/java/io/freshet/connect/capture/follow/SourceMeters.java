@@ -1,6 +1,7 @@
 package io.freshet.connect.capture.follow;
 
 import io.freshet.connect.api.SourceStatus;
+import io.freshet.plan.SourceDef;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -11,12 +12,12 @@ import java.util.function.Supplier;
 /** A source's gauges, which only the leader of its log has. */
 final class SourceMeters implements AutoCloseable {
     private final MeterRegistry registry;
-    private final String source;
+    private final SourceDef source;
     private final List<Meter> meters = new ArrayList<>();
     private volatile SourceStatus status = SourceStatus.STARTING;
     private volatile long head;
 
-    SourceMeters(MeterRegistry registry, String source) {
+    SourceMeters(MeterRegistry registry, SourceDef source) {
         this.registry = registry;
         this.source = source;
         add(
@@ -48,9 +49,9 @@ final class SourceMeters implements AutoCloseable {
     }
 
     private void add(String name, String description, Supplier<Number> value) {
-        meters.add(Gauge.builder("freshet.postgres." + name, value)
+        meters.add(Gauge.builder("freshet." + source.kind() + "." + name, value)
                 .description(description)
-                .tag("source", source)
+                .tag("source", source.name())
                 .register(registry));
     }
 }

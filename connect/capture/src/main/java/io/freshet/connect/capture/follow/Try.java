@@ -4,7 +4,7 @@ import io.freshet.connect.api.Stall;
 import io.freshet.connect.capture.log.Command;
 import io.freshet.connect.capture.log.Intake;
 import io.freshet.core.Check;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
 import io.freshet.source.log.RowBlock;
 import java.time.Duration;
@@ -32,7 +32,7 @@ final class Try {
     }
 
     final Env env;
-    final PostgresSourceDef source;
+    final SourceDef source;
 
     /** What has been applied. */
     final Intake log;
@@ -49,7 +49,7 @@ final class Try {
     private boolean inTransaction;
     private boolean closed;
 
-    Try(Env env, PostgresSourceDef source, Intake log, CatalogSync catalog, Owner owner) {
+    Try(Env env, SourceDef source, Intake log, CatalogSync catalog, Owner owner) {
         this.env = env;
         this.source = source;
         this.log = log;

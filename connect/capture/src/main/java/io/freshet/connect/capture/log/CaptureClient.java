@@ -1,12 +1,11 @@
 package io.freshet.connect.capture.log;
 
+import io.freshet.connect.api.CaptureLog;
 import io.freshet.connect.api.ReusedPositions;
 import io.freshet.connect.api.SourceStatus;
-import io.freshet.connect.api.Timeline;
-import io.freshet.connect.api.Visibility;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.core.Check;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.source.SourceProbe;
@@ -17,23 +16,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Asks the leader of a PostgreSQL source's log. It belongs to one loop, and follows the leader by itself. */
-public final class CaptureClient {
+/** Asks the leader of a followed source's log. It belongs to one loop, and follows the leader by itself. */
+public final class CaptureClient implements CaptureLog {
     private record Question(Consumer<Optional<SourceProbe.Summary>> callback, Timer deadline) {}
 
-    private static final int PAGE_BYTES = 8192;
-    private static final Set<Long> HEADER_BYTES = Set.of(24L, 40L);
+    /** With this many verdicts outstanding the stream lags, and a few attempts a second are enough. */
+    private static final int MANY_VERDICTS = 16;
 
+    private static final int MOST_VERDICTS = 1024;
+    private static final Duration LAGGING_INTERVAL = Duration.ofMillis(250);
     private static final Duration ASK_AGAIN = Duration.ofMillis(250);
 
     private final Env env;
-    private final Runnable onStatus;
+
     private final LeaderLink<CaptureProtocol.Request, CaptureProtocol.Reply> link;
     private final Map<Long, Consumer<Verdict>> judging = new LinkedHashMap<>();
     private final Map<Long, Question> questions = new LinkedHashMap<>();
@@ -44,19 +44,21 @@ public final class CaptureClient {
     private @Nullable SourceStatus status;
     private @Nullable ReusedPositions reused;
     private @Nullable Timer askingAgain;
+    private Runnable onStatus = () -> {};
+    private long judgedAtNanos;
     private long nextId;
 
-    public CaptureClient(Env env, PostgresSourceDef source) {
-        this(env, source, () -> {});
-    }
-
-    public CaptureClient(Env env, PostgresSourceDef source, Runnable onStatus) {
+    public CaptureClient(Env env, SourceDef source) {
         this.env = env;
-        this.onStatus = onStatus;
         this.link = CaptureProtocol.connect(env, source, new Session());
     }
 
-    /** What the leader last said, or null if none answers. */
+    @Override
+    public void onStatus(Runnable task) {
+        onStatus = task;
+    }
+
+    @Override
     public @Nullable SourceStatus status() {
         return link.isResponsive() ? status : null;
     }
@@ -69,38 +71,36 @@ public final class CaptureClient {
         }
     }
 
-    /**
-     * The first frontier that is sure to have every commit up to a position of the upstream's log, by all that any leader has said.
-     * That position may be the start of the next record, which can lie just behind a page's header, where none ends.
-     */
+    /** The first frontier that is sure to have every commit up to a position of the upstream's log, by all that any leader has said. */
     public long surelyPast(long position) {
-        long end = HEADER_BYTES.contains(position % PAGE_BYTES) ? position - position % PAGE_BYTES : position;
-        return reused == null ? end : reused.past(end);
+        return reused == null ? position : reused.past(position);
     }
 
-    /** Asks for a verdict, which comes exactly once: when the log has come that far, or the leader is lost. */
-    public void judge(
-            Timeline timeline,
-            long first,
-            long othersFirst,
-            Visibility visibility,
-            long second,
-            Consumer<Verdict> callback) {
+    @Override
+    public boolean takesReadings() {
+        return judging.size() < MANY_VERDICTS
+                || (judging.size() < MOST_VERDICTS && env.nanoTime() - judgedAtNanos >= LAGGING_INTERVAL.toNanos());
+    }
+
+    @Override
+    public void judge(byte[] readings, Consumer<Verdict> callback) {
         long id = nextId++;
-        if (link.send(new CaptureProtocol.Readings(id, timeline, first, othersFirst, visibility, second))) {
+        judgedAtNanos = env.nanoTime();
+        if (link.send(new CaptureProtocol.Judge(id, readings))) {
             judging.put(id, callback);
         } else {
             env.execute(() -> callback.accept(new Verdict.Moved()));
         }
     }
 
-    /** As {@link SourceProbe#summarize}, but the head is the log's, which trails the primary's. */
+    @Override
     public void summarize(Duration timeout, Consumer<Optional<SourceProbe.Summary>> callback) {
         long id = nextId++;
         questions.put(id, new Question(callback, env.schedule(timeout, () -> answer(id, Optional.empty()))));
         link.send(new CaptureProtocol.Summarize(id));
     }
 
+    @Override
     public void close() {
         link.close();
         judging.clear();

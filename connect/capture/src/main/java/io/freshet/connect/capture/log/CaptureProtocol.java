@@ -2,11 +2,10 @@ package io.freshet.connect.capture.log;
 
 import io.freshet.connect.api.ReusedPositions;
 import io.freshet.connect.api.SourceStatus;
-import io.freshet.connect.api.Timeline;
-import io.freshet.connect.api.Visibility;
 import io.freshet.consensus.client.LeaderLink;
+import io.freshet.core.codec.Replaces;
 import io.freshet.core.codec.Tag;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.ForwardingEnv;
 import io.freshet.runtime.config.Role;
@@ -15,7 +14,7 @@ import io.freshet.source.SourceProbe;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
-/** Between a controller or gateway and the leader of a PostgreSQL source's log. */
+/** Between a controller or gateway and the leader of a followed source's log. */
 public final class CaptureProtocol {
     private static final Protocol<Request, Reply> PROTOCOL = Protocol.of("capture", 1, Request.class, Reply.class);
 
@@ -27,7 +26,7 @@ public final class CaptureProtocol {
     }
 
     /** Keeps a session with the source's leader. */
-    static LeaderLink<Request, Reply> connect(Env env, PostgresSourceDef source, LeaderLink.Listener<Reply> listener) {
+    static LeaderLink<Request, Reply> connect(Env env, SourceDef source, LeaderLink.Listener<Reply> listener) {
         return new LeaderLink<>(
                 ForwardingEnv.withInstances(env, _ -> instanceOf(source)),
                 env.config().names(Role.CAPTURE),
@@ -36,23 +35,17 @@ public final class CaptureProtocol {
     }
 
     /** What tells this source's protocols, and its files, from those of the others on the same nodes. */
-    public static String instanceOf(PostgresSourceDef source) {
+    public static String instanceOf(SourceDef source) {
         return HexFormat.of().toHexDigits(source.id());
     }
 
     public sealed interface Request {}
 
-    /**
-     * Asks for a verdict on an attempt. The primary has flushed its log as far as both readings.
-     *
-     * @param first the end of the primary's log in round one
-     * @param othersFirst the furthest such reading of any other source of the same database, or 0
-     * @param visibility what had ended in round two
-     * @param second the end of its log after that
-     */
+    /** Asks for a verdict on an attempt. Only the source's connector can read the readings. */
     @Tag(1)
-    public record Readings(long id, Timeline timeline, long first, long othersFirst, Visibility visibility, long second)
-            implements Request {}
+    @Replaces(value = EarlierReadings.class, since = 7)
+    @SuppressWarnings("ArrayRecordComponent") // None is compared.
+    public record Judge(long id, byte[] readings) implements Request {}
 
     @Tag(2)
     record Summarize(long id) implements Request {}

@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A voter of one PostgreSQL source's log. While it leads, it has a {@link Feeder}. */
+/** A voter of one followed source's log. While it leads, it has a {@link Feeder}. */
 public final class CaptureVoter implements StateMachine<Boolean> {
     private final Env env;
     private final CapturedTables tables;

@@ -1,6 +1,6 @@
 package io.freshet.connect.capture.log;
 
-import io.freshet.connect.api.Mark;
+import io.freshet.connect.api.Cursor;
 import io.freshet.connect.api.Origin;
 import io.freshet.connect.api.Standing;
 import io.freshet.consensus.Checkpoint;
@@ -56,7 +56,7 @@ final class CapturedTables {
             @Nullable String invalid,
             Map<Long, Integer> widestRows,
             @Nullable Long misfitTable,
-            @Nullable Mark mark,
+            @Nullable Cursor cursor,
             @Nullable String stop) {
         Preface.V2 converted() {
             return new Preface.V2(
@@ -67,7 +67,7 @@ final class CapturedTables {
                             invalid,
                             widestRows,
                             misfitTable,
-                            mark,
+                            cursor,
                             stop),
                     Revision.Snapshot.NONE,
                     origin == null ? 0 : origin.describedAt(),
@@ -91,7 +91,7 @@ final class CapturedTables {
     private @Nullable Origin origin;
     private @Nullable String invalid;
     private @Nullable Long misfitTable;
-    private @Nullable Mark mark;
+    private @Nullable Cursor cursor;
     private @Nullable String stop;
 
     CapturedTables(Env env, Storage storage) {
@@ -111,7 +111,7 @@ final class CapturedTables {
 
     Standing standing() {
         return new Standing(
-                resolver.head(), lastCommit, origin, invalid, resolver.widestRows(), misfitTable, mark, stop);
+                resolver.head(), lastCommit, origin, invalid, resolver.widestRows(), misfitTable, cursor, stop);
     }
 
     boolean isCopying() {
@@ -226,6 +226,7 @@ final class CapturedTables {
                     Command.Settle _,
                     Command.Chunk _,
                     Command.Copied _,
+                    Command.CopiedUpto _,
                     Command.Purge _,
                     Command.Merge _,
                     Command.Recopy _
@@ -234,7 +235,7 @@ final class CapturedTables {
                 LogEntry.SparseCommits entry = resolver.commit(commits);
                 int count = entry.positions().length;
                 lastCommit = count == 0 ? lastCommit : entry.positions()[count - 1];
-                mark = commits.mark() == null || resolver.misfit() != null ? mark : commits.mark();
+                cursor = commits.cursor() == null || resolver.misfit() != null ? cursor : commits.cursor();
                 yield noteMisfit(entry);
             }
             case Command.Piece piece -> noteMisfit(resolver.piece(piece.edits(), pool));
@@ -248,7 +249,7 @@ final class CapturedTables {
                 yield resolver.discard();
             }
             case Command.Seal seal -> {
-                mark = seal.mark();
+                cursor = seal.cursor();
                 yield seal(seal.position());
             }
             case Command.Replace replace -> {
@@ -285,6 +286,10 @@ final class CapturedTables {
             }
             case Command.Chunk chunk -> resolver.chunk(chunk, bulkLoad);
             case Command.Copied copied -> {
+                copies.put(copies.withId(copied.copy()).after(copied));
+                yield null;
+            }
+            case Command.CopiedUpto copied -> {
                 copies.put(copies.withId(copied.copy()).after(copied));
                 yield null;
             }
@@ -354,7 +359,7 @@ final class CapturedTables {
     private LogEntry restartAt(long position) {
         invalid = null;
         misfitTable = null;
-        mark = null;
+        cursor = null;
         stop = null;
         return seal(position);
     }
@@ -390,7 +395,7 @@ final class CapturedTables {
         origin = standing.origin();
         invalid = standing.invalid();
         misfitTable = standing.misfitTable();
-        mark = standing.mark();
+        cursor = standing.cursor();
         stop = standing.stop();
         window.reset(restored.point());
         housekeeper.wake();

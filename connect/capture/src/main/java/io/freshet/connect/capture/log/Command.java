@@ -1,8 +1,10 @@
 package io.freshet.connect.capture.log;
 
+import io.freshet.connect.api.Cursor;
 import io.freshet.connect.api.Edits;
-import io.freshet.connect.api.Mark;
+import io.freshet.connect.api.KeyBound;
 import io.freshet.core.codec.Codec;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.TableDef;
 import io.freshet.source.log.RowBlock;
@@ -16,18 +18,17 @@ public sealed interface Command {
     /**
      * Whole transactions.
      *
-     * @param positions where each one's commit record ends
      * @param upto there is no other up to here
-     * @param mark the last commit that has been decoded, if any has since the last command
+     * @param cursor null if it is as before
      */
     @Tag(1)
     record Commits(
             long[] positions,
-            int[] xids,
+            int[] ids,
             int[] ends,
             byte[] edits,
             long upto,
-            @Nullable Mark mark) implements Command {}
+            @Nullable Cursor cursor) implements Command {}
 
     /** Part of a big transaction. */
     @Tag(2)
@@ -39,7 +40,7 @@ public sealed interface Command {
 
     /** Commits the pieces and sweeps since the last seal or discard. */
     @Tag(3)
-    record Seal(long position, int xid, @Nullable Mark mark) implements Command {}
+    record Seal(long position, int id, @Nullable Cursor cursor) implements Command {}
 
     /** Up to format 4: rows of a snapshot, as inserts. Only those that differ from the stored ones become changes. */
     @Tag(4)
@@ -131,4 +132,9 @@ public sealed interface Command {
     /** Starts and ends copies, as a {@link Revision} does. */
     @Tag(29)
     record Recopy(List<PartCopy> started, List<Long> ended) implements Command {}
+
+    /** The log has had a segment's rows up to a key, or with null all of them. It counts those since the last such command. */
+    @Tag(30)
+    @Since(7)
+    record CopiedUpto(long copy, long segment, @Nullable KeyBound upto, long rows, long rowsLeft) implements Command {}
 }

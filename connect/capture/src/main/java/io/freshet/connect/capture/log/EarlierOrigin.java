@@ -1,7 +1,7 @@
 package io.freshet.connect.capture.log;
 
+import io.freshet.connect.api.HistoryId;
 import io.freshet.connect.api.Origin;
-import io.freshet.connect.api.Timeline;
 import io.freshet.core.codec.Codec;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** An {@link Origin} as folders up to format 4 have it. Its last three fields, as one record, are what is now its history. */
 @SuppressWarnings("ArrayRecordComponent") // None is compared.
 public record EarlierOrigin(
-        Timeline timeline,
+        HistoryId historyId,
         long resyncs,
         byte[] unused,
         long describedAt,
@@ -29,6 +29,6 @@ public record EarlierOrigin(
             @Nullable Map<Long, Long> reaches) {}
 
     public Origin converted() {
-        return new Origin(timeline, resyncs, describedAt, tables, REST.encode(new Rest(runs, promotions, reaches)));
+        return new Origin(historyId, resyncs, describedAt, tables, REST.encode(new Rest(runs, promotions, reaches)));
     }
 }

@@ -1,14 +1,15 @@
 package io.freshet.connect.capture.log;
 
 import io.freshet.connect.api.Connector;
+import io.freshet.connect.api.ProbeReadings;
 import io.freshet.connect.api.ReusedPositions;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What fills the log during one leadership, through its {@link Intake}. It is called on the group's loop. */
 public interface Feeder {
-    /** A verdict waits until the log reaches this position and {@link Intake#witnessed} is called with this ticket. */
-    void want(long ticket, long position);
+    /** As {@link Connector.Link#probe}. A verdict waits until {@link Intake#witnessed} is called with this ticket. */
+    ProbeReadings probe(long ticket, byte[] readings);
 
     /** As {@link Connector.Link#checkHistory}, but it answers on the loop. */
     void checkHistory(Consumer<@Nullable ReusedPositions> answer);

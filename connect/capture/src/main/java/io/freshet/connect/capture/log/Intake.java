@@ -48,7 +48,7 @@ public final class Intake {
         this.tables = tables;
         this.feeds = new Feeds(
                 env, group, tables.window(), sequence -> append(Command.CODEC.encode(new Command.Delivered(sequence))));
-        this.verdicts = new Verdicts(tables.standing().head());
+        this.verdicts = new Verdicts(tables.standing());
     }
 
     /** Proposes an encoded {@link Command}. Commands are applied in order, for as long as the leadership lasts. */
@@ -68,7 +68,7 @@ public final class Intake {
         }
     }
 
-    /** The decoding server was on the timeline last appended, at an instant after this ticket was given out. */
+    /** The upstream still had the history that was last appended, at an instant after this ticket was given out. */
     public void witnessed(long ticket) {
         whenApplied(() -> {
             verdicts.onWitnessed(ticket);
@@ -179,7 +179,7 @@ public final class Intake {
 
     void onApplied(Command command, @Nullable LogEntry entry) {
         applied++;
-        verdicts.onApplied(command, tables.standing().head());
+        verdicts.onApplied(command, tables.standing());
         if (entry != null) {
             feeds.sendNow();
         }
@@ -200,8 +200,7 @@ public final class Intake {
             @Override
             public void onMessage(CaptureProtocol.Request request) {
                 switch (request) {
-                    case CaptureProtocol.Readings readings ->
-                        Check.notNull(feeder, "the feeder").want(verdicts.ask(readings, link), readings.second());
+                    case CaptureProtocol.Judge judge -> verdicts.ask(judge, link, Check.notNull(feeder, "the feeder"));
                     case CaptureProtocol.Summarize(long id) ->
                         whenConfirmed(() -> link.send(new CaptureProtocol.Summarized(id, summary())));
                     case CaptureProtocol.CheckHistory(long id) ->
@@ -224,10 +223,7 @@ public final class Intake {
     }
 
     private void judge() {
-        verdicts.judge(
-                tables.standing(),
-                tables.isSettled() ? tables.soundFrom() : Long.MAX_VALUE,
-                status.primary() == null ? null : status.primary().timeline());
+        verdicts.judge(tables.standing(), tables.isSettled() ? tables.soundFrom() : Long.MAX_VALUE, status);
     }
 
     private SourceProbe.Summary summary() {

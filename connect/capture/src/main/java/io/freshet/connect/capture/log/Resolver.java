@@ -267,11 +267,18 @@ final class Resolver {
         while (edits.next()) {
             long table = edits.tableId();
             PartCopy copy = copies.of(table, edits.key());
+            Slice oldKey = edits.oldRow();
+            if (Edits.isOfPut(oldKey)) {
+                oldKey = copy != null || rows.get(table, edits.key()) != null ? edits.key() : null;
+                if (oldKey == null && edits.newRow() == null) {
+                    continue;
+                }
+            }
             boolean fits = copy != null
-                    ? resolveCopied(edits, new Confluence(copy, rows))
+                    ? resolveCopied(edits, oldKey, new Confluence(copy, rows))
                     : isDigest(edits)
                             ? resolveDuplicate(edits, rows)
-                            : resolve(table, edits.oldRow(), edits.key(), edits.newRow(), rows);
+                            : resolve(table, oldKey, edits.key(), edits.newRow(), rows);
             if (!fits) {
                 misfit = table;
                 return false;
@@ -286,9 +293,8 @@ final class Resolver {
     }
 
     /** The row that it changes may not have come yet. */
-    private boolean resolveCopied(Changes edit, Confluence confluence) {
+    private boolean resolveCopied(Changes edit, @Nullable Slice oldKey, Confluence confluence) {
         long table = edit.tableId();
-        Slice oldKey = edit.oldRow();
         Slice row = edit.newRow();
         if (confluence.copy().part().counted()) {
             confluence.changeCounted(oldKey, edit.key(), row == null ? null : measured(table, row));

@@ -1,52 +1,76 @@
 package io.freshet.connect.capture.log;
 
-import io.freshet.connect.api.Origin;
+import io.freshet.connect.api.Cursor;
+import io.freshet.connect.api.ProbeReadings;
+import io.freshet.connect.api.RecentLog;
+import io.freshet.connect.api.SourceStatus;
 import io.freshet.connect.api.Standing;
-import io.freshet.connect.api.Timeline;
+import io.freshet.core.Check;
+import io.freshet.core.ClusterVersion;
 import io.freshet.runtime.net.Link;
 import io.freshet.source.SourceProbe.Verdict;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Judges the probe's pairs of readings against the log. The first reading was real at the instant between the rounds if
- * no later commit had ended by the second or was within another source's first, and no promotion had happened: see {@code journal/postgres-moments.md}.
+ * Answers the probe's pairs of readings. The connector finds them in the log, and this keeps every position from being a moment at which
+ * the tables may not have been the upstream's.
  */
 final class Verdicts {
-    private record Question(long ticket, CaptureProtocol.Readings readings, Link<CaptureProtocol.Reply> link) {}
+    private record Question(long ticket, long id, ProbeReadings readings, Link<CaptureProtocol.Reply> link) {}
+
+    private record Evidence(Standing standing, SourceStatus status, RecentCommits recent) implements RecentLog {
+        @Override
+        public boolean anyCommit(long after, long upto, CommitTest test) {
+            return recent.any(after, upto, test);
+        }
+
+        @Override
+        public OptionalLong lastWithin(Predicate<Cursor> hasAll, CommitTest has) {
+            return recent.lastWithin(hasAll, has);
+        }
+    }
 
     private final List<Question> open = new ArrayList<>();
     private RecentCommits recent;
     private long tickets;
     private long found;
-    /** The decoding server has been asked for its timeline since the questions up to this one came. */
+    /** The upstream has shown its history since the questions up to this one came. */
     private long witnessed;
 
-    Verdicts(long head) {
-        this.recent = new RecentCommits(head);
+    Verdicts(Standing log) {
+        this.recent = new RecentCommits(log.head(), log.cursor());
     }
 
     long found() {
         return found;
     }
 
-    /** Takes a question, and gives its ticket. */
-    long ask(CaptureProtocol.Readings readings, Link<CaptureProtocol.Reply> link) {
-        open.add(new Question(++tickets, readings, link));
-        return tickets;
+    void ask(CaptureProtocol.Judge request, Link<CaptureProtocol.Reply> link, Feeder feeder) {
+        tickets++;
+        open.add(new Question(tickets, request.id(), feeder.probe(tickets, request.readings()), link));
     }
 
-    void onApplied(Command command, long head) {
+    void onApplied(Command command, Standing log) {
         switch (command) {
             case Command.Commits commits -> {
-                for (int i = 0; i < commits.positions().length && commits.positions()[i] <= head; i++) {
-                    recent.add(commits.positions()[i], commits.xids()[i]);
+                for (int i = 0; i < commits.positions().length && commits.positions()[i] <= log.head(); i++) {
+                    recent.add(commits.positions()[i], commits.ids()[i]);
+                }
+                if (log.invalid() == null) {
+                    recent.addCursor(commits.upto(), commits.cursor());
                 }
             }
-            case Command.Seal seal when seal.position() <= head -> recent.add(seal.position(), seal.xid());
+            case Command.Seal seal
+            when seal.position() <= log.head() -> {
+                recent.add(seal.position(), seal.id());
+                recent.addCursor(seal.position(), seal.cursor());
+            }
             case Command.Restart _ -> {
-                recent = new RecentCommits(head);
+                recent = new RecentCommits(log.head(), log.cursor());
 
                 // The views may have yet to be planned for these tables.
                 witnessed = 0;
@@ -57,8 +81,7 @@ final class Verdicts {
 
     /** Gives up the open questions. A new feeder has not heard of them, and a probe with many open asks no more. */
     void dismiss() {
-        open.forEach(question -> question.link()
-                .send(new CaptureProtocol.Judged(question.readings().id(), new Verdict.Moved())));
+        open.forEach(question -> question.link().send(new CaptureProtocol.Judged(question.id(), new Verdict.Moved())));
         open.clear();
     }
 
@@ -67,7 +90,7 @@ final class Verdicts {
         recent.addGap(after, upto);
     }
 
-    /** The log must already have whatever change of timeline the witness showed. */
+    /** The log must already have whatever change of history the witness showed. */
     void onWitnessed(long ticket) {
         witnessed = Math.max(witnessed, ticket);
     }
@@ -76,41 +99,41 @@ final class Verdicts {
      * Answers what can be answered.
      *
      * @param soundFrom the first position that may be taken for a moment
-     * @param latest the latest timeline that any server has been seen on
      */
-    void judge(Standing log, long soundFrom, @Nullable Timeline latest) {
+    void judge(Standing standing, long soundFrom, SourceStatus status) {
+        RecentLog log = new Evidence(standing, status, recent);
         open.removeIf(question -> {
-            Verdict verdict = verdictOn(question, log, soundFrom, latest);
+            Verdict verdict = verdictOn(question, log, soundFrom);
             if (verdict != null) {
                 found += verdict instanceof Verdict.Moved ? 0 : 1;
-                question.link()
-                        .send(new CaptureProtocol.Judged(question.readings().id(), verdict));
+                question.link().send(new CaptureProtocol.Judged(question.id(), verdict));
             }
             return verdict != null || !question.link().isOpen();
         });
     }
 
-    private @Nullable Verdict verdictOn(Question question, Standing log, long soundFrom, @Nullable Timeline latest) {
-        CaptureProtocol.Readings readings = question.readings();
-        Origin origin = log.origin();
-        if (origin == null
-                || origin.timeline().isAfter(readings.timeline())
-                || (latest != null && latest.isAfter(readings.timeline()))) {
+    private @Nullable Verdict verdictOn(Question question, RecentLog log, long soundFrom) {
+        if (log.standing().origin() == null || question.readings().isOutdated(log)) {
             return new Verdict.Moved();
         }
-        if (question.ticket() > witnessed || log.head() < readings.second()) {
+        if (question.ticket() > witnessed) {
             return null;
         }
-        long knownAfter = Math.max(recent.knownAfter(), soundFrom);
-        if (!origin.timeline().equals(readings.timeline()) || readings.second() < knownAfter) {
-            return new Verdict.Moved();
-        }
-        if (readings.first() >= knownAfter
-                && !recent.isInGap(readings.first())
-                && !recent.anyCounts(
-                        readings.first(), readings.second(), readings.othersFirst(), readings.visibility())) {
-            return new Verdict.Stood();
-        }
-        return recent.isInGap(readings.second()) ? new Verdict.Moved() : new Verdict.MovedTo(readings.second());
+        return switch (question.readings().findIn(log)) {
+            case ProbeReadings.Finding.Pending _ -> null;
+            case ProbeReadings.Finding.Nowhere _ -> new Verdict.Moved();
+            case ProbeReadings.Finding.Found(OptionalLong stoodAt, long second) -> {
+                Check.that(second <= log.standing().head(), "a reading was found at %d, beyond the head", second);
+                long knownAfter = Math.max(recent.knownAfter(), soundFrom);
+                if (stoodAt.isPresent() && second >= knownAfter && isSound(stoodAt.getAsLong(), knownAfter)) {
+                    yield ClusterVersion.spoken() >= 7 ? new Verdict.StoodAt(stoodAt.getAsLong()) : new Verdict.Stood();
+                }
+                yield isSound(second, knownAfter) ? new Verdict.MovedTo(second) : new Verdict.Moved();
+            }
+        };
+    }
+
+    private boolean isSound(long position, long knownAfter) {
+        return position >= knownAfter && !recent.isInGap(position);
     }
 }

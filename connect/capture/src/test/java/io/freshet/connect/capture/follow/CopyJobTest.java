@@ -21,7 +21,7 @@ class CopyJobTest {
         CopyJob job = new CopyJob(PartCopy.start(new SplittableRandom(1), 1, part, false, false, 0), 0, 0, null);
         long nanos = 0;
         for (int chunks = 0; chunks < 10; chunks++) {
-            Chunk.Range range = Objects.requireNonNull(job.nextRange());
+            Chunk.Range range = (Chunk.Range) Objects.requireNonNull(job.nextRange());
             long addresses = range.to() - range.from();
             nanos = addresses * NANOS_PER_ADDRESS;
             job.onRead(range, (long) (addresses * bytesPerAddress), nanos, 8 << 20);

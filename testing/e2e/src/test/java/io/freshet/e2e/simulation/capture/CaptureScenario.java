@@ -2,7 +2,10 @@ package io.freshet.e2e.simulation.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.connect.api.Connector;
+import io.freshet.connect.api.Connectors;
 import io.freshet.connect.capture.CaptureNode;
+import io.freshet.connect.capture.CaptureProbes;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.controller.ControllerNode;
 import io.freshet.controller.client.ControllerClient;
@@ -14,9 +17,8 @@ import io.freshet.mirror.Mirror;
 import io.freshet.mirror.forward.ForwardingMirror;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import io.freshet.postgres.probe.FirstReadings;
-import io.freshet.postgres.probe.PostgresProbe;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.config.ClusterConfig;
@@ -63,7 +65,7 @@ final class CaptureScenario {
 
     private final List<String> victims = new ArrayList<>();
     private final Env client;
-    private final Mirror mirror;
+    final Mirror mirror;
     private final List<Moment> moments = new ArrayList<>();
     private final Map<String, LogReader> copies = new TreeMap<>();
     private long ids = 100;
@@ -72,16 +74,26 @@ final class CaptureScenario {
         this(seed, flaw, source -> source);
     }
 
-    CaptureScenario(long seed, Flaw flaw, UnaryOperator<PostgresSourceDef> asCreated) {
-        this(seed, flaw, asCreated, true);
+    CaptureScenario(long seed, Flaw flaw, UnaryOperator<SourceDef> asCreated) {
+        this(seed, flaw, asCreated, true, _ -> List.of());
     }
 
     /** Follows {@code b} through its standby too. */
     static CaptureScenario onTwoStandbys(long seed) {
-        return new CaptureScenario(seed, Flaw.NONE, source -> source, false);
+        return new CaptureScenario(seed, Flaw.NONE, source -> source, false, _ -> List.of());
     }
 
-    private CaptureScenario(long seed, Flaw flaw, UnaryOperator<PostgresSourceDef> asCreated, boolean decodesAPrimary) {
+    /** Its nodes have these connectors too. */
+    static CaptureScenario withOthers(long seed, Function<Simulation, List<? extends Connector>> others) {
+        return new CaptureScenario(seed, Flaw.NONE, source -> source, true, others);
+    }
+
+    private CaptureScenario(
+            long seed,
+            Flaw flaw,
+            UnaryOperator<SourceDef> asCreated,
+            boolean decodesAPrimary,
+            Function<Simulation, List<? extends Connector>> others) {
         sim = new Simulation(
                 seed,
                 config().withSetting("consensus.checkpoint_bytes", seed % 2 == 0 ? 4000 : 400_000)
@@ -98,19 +110,11 @@ final class CaptureScenario {
                     .definitions()
                     .forEach(table -> changes.add(new CatalogChange.CreateTable(table)));
         }
-        start(
-                Role.CAPTURE,
-                env -> CaptureNode.start(env, new ModelConnector(source -> clusters.get(source.name()), flaw)));
-        start(
-                Role.CONTROLLER,
-                env -> ControllerNode.start(
-                        env,
-                        (loop, source) -> new PostgresProbe(
-                                loop,
-                                source,
-                                (server, onOpen, onBroken) -> new ModelLine(
-                                        loop, clusters.get(source.name()), server, flaw, onOpen, onBroken),
-                                new FirstReadings())));
+        List<Connector> all = new ArrayList<>(others.apply(sim));
+        all.add(new ModelConnector(source -> clusters.get(source.name()), flaw, FirstReadings::new));
+        Connectors connectors = new Connectors(all.toArray(Connector[]::new));
+        start(Role.CAPTURE, env -> CaptureNode.start(env, connectors));
+        start(Role.CONTROLLER, env -> ControllerNode.start(env, new CaptureProbes(connectors)));
         start(Role.STORE, StoreNode::start);
         start(Role.WORKER, WorkerNode::start);
         client = sim.tool("client");
@@ -166,17 +170,20 @@ final class CaptureScenario {
         for (ModelCluster cluster : clusters.values()) {
             for (String table : cluster.tablesAt(0).keySet()) {
                 String source = cluster.source.name();
-                String sql = "CREATE MATERIALIZED VIEW IF NOT EXISTS %1$s_%2$s AS SELECT k, v, doc FROM %1$s.%2$s"
-                        .formatted(source, table);
-                while (controller.catalog().view(source + "_" + table).isEmpty()) {
-                    Environment environment =
-                            new Environment(await(controller.refreshCatalog()), SystemObjects.NONE, () -> ++ids);
-                    Bound.Define bound = (Bound.Define) Sql.bind(Sql.parse(sql).getFirst(), environment, List.of())
-                            .statement();
-                    await(controller.changeCatalog(bound.changes()).exceptionally(_ -> controller.catalog()));
-                }
+                createView(source + "_" + table, "SELECT k, v, doc FROM " + source + "." + table);
                 read(cluster, table);
             }
+        }
+    }
+
+    void createView(String name, String query) {
+        String sql = "CREATE MATERIALIZED VIEW IF NOT EXISTS " + name + " AS " + query;
+        while (controller.catalog().view(name).isEmpty()) {
+            Environment environment =
+                    new Environment(await(controller.refreshCatalog()), SystemObjects.NONE, () -> ++ids);
+            Bound.Define bound = (Bound.Define)
+                    Sql.bind(Sql.parse(sql).getFirst(), environment, List.of()).statement();
+            await(controller.changeCatalog(bound.changes()).exceptionally(_ -> controller.catalog()));
         }
     }
 
@@ -211,7 +218,7 @@ final class CaptureScenario {
                         Map.Entry::getKey, each -> each.getValue().primary().inserted)));
     }
 
-    private void suffer(boolean withFaults) {
+    void suffer(boolean withFaults) {
         FaultInjector faults = new FaultInjector(sim, victims, List.of("client"));
         if (withFaults) {
             faults.start(Duration.ofMillis(380));

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.plan.CatalogChange;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.SimNode;
@@ -74,7 +74,7 @@ class CaptureSimulationTest {
 
     @Test
     void aSourceThatIsHeldStartsOnlyOnceItIsAltered() {
-        CaptureScenario run = new CaptureScenario(1, Flaw.NONE, PostgresSourceDef::onHold);
+        CaptureScenario run = new CaptureScenario(1, Flaw.NONE, SourceDef::onHold);
         run.sim.runFor(Duration.ofSeconds(10));
         assertThat(run.sim.config().names(Role.CAPTURE))
                 .allSatisfy(node -> assertThat(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.runtime.Node;
 import io.freshet.runtime.config.Role;
+import io.freshet.sim.Simulation;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -36,6 +37,37 @@ class CopySimulationTest {
                 .hasStackTraceContaining(CaptureScenario.WRONG_ROWS);
     }
 
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void soItIsForATopicAndABinlogThatHaveNoPositionsOfTheirOwn(long seed) {
+        new NumberedScenario(seed, Flaw.NONE).play(seed % 4 != 0);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SAMPLES_ONCE", "LETS_CHUNKS_OVERTAKE"})
+    void theirConnectorsMustKeepTheRulesToo(Flaw flaw) {
+        assertThatThrownBy(() ->
+                        LongStream.rangeClosed(1, 40).forEach(seed -> new NumberedScenario(seed, flaw).play(false)))
+                .hasStackTraceContaining(
+                        flaw == Flaw.SAMPLES_ONCE ? CaptureScenario.UNREAL : CaptureScenario.WRONG_ROWS);
+    }
+
+    @Test
+    void rangesOfKeysAreReadSideBySideAndANewLeaderGoesOnFromTheLastBound() {
+        NumberedScenario scenario = new NumberedScenario(3, Flaw.NONE);
+        BinlogModel model = scenario.binlog;
+        model.chunkMillis = 400;
+        scenario.createViews();
+        scenario.sim.runUntil(() -> model.rowsRead >= model.rows() * 3 / 4);
+        int readBefore = model.rowsRead;
+
+        killTheLeaderOf("shop", scenario.sim);
+        scenario.awaitViews();
+
+        assertThat(model.mostSideBySide).isGreaterThan(1);
+        assertThat(model.rowsRead - readBefore).isBetween(1, model.rows() * 3 / 4);
+    }
+
     @Test
     void aNewLeaderReadsOnlyTheChunksThatTheLogLacks() {
         CaptureScenario scenario = new CaptureScenario(3, Flaw.NONE);
@@ -43,12 +75,7 @@ class CopySimulationTest {
         cluster.chunkMillis = 200;
         scenario.createViews();
         scenario.sim.runUntil(() -> keyedRowsRead(cluster) >= 40);
-        scenario.sim.config().names(Role.CAPTURE).stream()
-                .map(scenario.sim::node)
-                .filter(node -> node.instance(Node.class).status().detail().contains("decoding a"))
-                .findFirst()
-                .orElseThrow()
-                .kill();
+        killTheLeaderOf("a", scenario.sim);
         assertThat(scenario.answers).doesNotContainKey("a_t");
         scenario.awaitViews();
 
@@ -133,6 +160,15 @@ class CopySimulationTest {
         cluster.decodingLag = Duration.ZERO;
         scenario.awaitViews();
         assertThat(cluster.reads).isEmpty();
+    }
+
+    private static void killTheLeaderOf(String source, Simulation sim) {
+        sim.config().names(Role.CAPTURE).stream()
+                .map(sim::node)
+                .filter(node -> node.instance(Node.class).status().detail().contains("decoding " + source))
+                .findFirst()
+                .orElseThrow()
+                .kill();
     }
 
     private static CaptureScenario streaming() {

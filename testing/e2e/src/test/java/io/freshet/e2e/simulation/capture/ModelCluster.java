@@ -1,8 +1,9 @@
 package io.freshet.e2e.simulation.capture;
 
 import io.freshet.connect.api.Chunk;
-import io.freshet.connect.api.Timeline;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.SourceDef;
+import io.freshet.postgres.server.PostgresSourceOptions;
+import io.freshet.postgres.server.Timeline;
 import io.freshet.sim.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -71,7 +72,7 @@ final class ModelCluster {
 
     private static final long START = 1000;
 
-    final PostgresSourceDef source;
+    final SourceDef source;
     final ModelWork work;
     final boolean isDecodedOnPrimary;
 
@@ -102,7 +103,7 @@ final class ModelCluster {
 
     ModelCluster(Simulation sim, String name, long id, boolean isDecodedOnPrimary) {
         this.sim = sim;
-        this.source = new PostgresSourceDef(id, name, List.of(), "all", 0, 0);
+        this.source = PostgresSourceOptions.define(id, name, List.of(), "all");
         this.isDecodedOnPrimary = isDecodedOnPrimary;
         this.work = new ModelWork(sim.random());
         this.firstTables = work.firstTables();

@@ -9,16 +9,16 @@ import io.freshet.connect.api.Connection;
 import io.freshet.connect.api.Cut;
 import io.freshet.connect.api.Edits;
 import io.freshet.connect.api.Keys;
-import io.freshet.connect.api.Mark;
 import io.freshet.connect.api.Observation;
 import io.freshet.connect.api.Origin;
 import io.freshet.connect.api.Part;
 import io.freshet.connect.api.Stall;
 import io.freshet.connect.api.Standing;
-import io.freshet.connect.api.Timeline;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
 import io.freshet.plan.Catalog;
+import io.freshet.postgres.server.Mark;
+import io.freshet.postgres.server.Timeline;
 import io.freshet.source.log.RowBlock;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -112,10 +112,11 @@ final class ModelConnection implements Connection {
             while (!decoded.isEmpty() && (changes.isEmpty() || random.nextInt(10) > 0)) {
                 changes.add(decoded.remove());
             }
-            Timeline timeline = link.flaw == Flaw.IGNORES_PROMOTIONS ? origin.timeline() : cluster.primary().timeline;
+            Timeline timeline =
+                    link.flaw == Flaw.IGNORES_PROMOTIONS ? Timeline.of(origin.historyId()) : cluster.primary().timeline;
             Observation.Described described = look(timeline);
             return new Observation.Batch(
-                    described != null || timeline.equals(origin.timeline()) ? null : origin(timeline),
+                    described != null || timeline.equals(Timeline.of(origin.historyId())) ? null : origin(timeline),
                     described,
                     changes,
                     link.ticket);
@@ -168,6 +169,7 @@ final class ModelConnection implements Connection {
                         case Chunk.Range range ->
                             List.copyOf(
                                     leaf.rows().subMap(range.from(), range.to()).values());
+                        case Chunk.KeyRange _ -> throw new AssertionError("no segment is read by key");
                         case Chunk.Named named ->
                             leaf.rows().values().stream()
                                     .filter(row -> named.keys().stream()
@@ -258,7 +260,7 @@ final class ModelConnection implements Connection {
     }
 
     private Origin origin(Timeline timeline) {
-        return new Origin(timeline, link.source.resyncs(), cluster.decodable(), tables.encode(), new byte[0]);
+        return new Origin(timeline.toId(), link.source.resyncs(), cluster.decodable(), tables.encode(), new byte[0]);
     }
 
     private void decode() {
@@ -331,7 +333,7 @@ final class ModelConnection implements Connection {
     private void seal(ModelCluster.Commit commit, List<ModelTable.Write> unsent) {
         unsent.forEach(write -> decoded.add(
                 new Change.Piece(addEdit(commit, write, new RowBuilder()).toBytes(), commit.position - 1)));
-        decoded.add(new Change.Seal(new Mark(commit.position - 1, commit.position, commit.xid, 0)));
+        decoded.add(new Mark(commit.position - 1, commit.position, commit.xid, 0).toSeal());
         position = commit.position;
     }
 

@@ -1,50 +1,66 @@
 package io.freshet.e2e.simulation.capture;
 
+import io.freshet.connect.api.CaptureLog;
 import io.freshet.connect.api.Connection;
 import io.freshet.connect.api.Connector;
 import io.freshet.connect.api.Description;
 import io.freshet.connect.api.Observation;
 import io.freshet.connect.api.Origin;
-import io.freshet.connect.api.ReusedPositions;
+import io.freshet.connect.api.ProbeReadings;
 import io.freshet.connect.api.SourceStatus;
 import io.freshet.connect.api.Standing;
-import io.freshet.connect.api.Timeline;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
+import io.freshet.plan.SourceDef;
+import io.freshet.postgres.probe.FirstReadings;
+import io.freshet.postgres.probe.PostgresProbe;
+import io.freshet.postgres.probe.PrimaryReadings;
+import io.freshet.postgres.server.PostgresSourceOptions;
+import io.freshet.postgres.server.Timeline;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
+import io.freshet.source.SourceProbe;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /** Follows {@link ModelCluster}s by the rules that PostgreSQL's connector keeps, with random delays and failures. */
-record ModelConnector(Function<PostgresSourceDef, ModelCluster> clusters, Flaw flaw) implements Connector {
+record ModelConnector(Function<SourceDef, ModelCluster> clusters, Flaw flaw, Supplier<FirstReadings> firstReadings)
+        implements SimulatedConnector {
     @Override
-    public Connector.Link link(Env loop, PostgresSourceDef source, Connector.Host host) {
+    public String kind() {
+        return PostgresSourceOptions.KIND;
+    }
+
+    @Override
+    public Connector.Link link(Env loop, SourceDef source, Connector.Host host) {
         return new ModelLink(loop, source, clusters.apply(source), flaw);
     }
 
     @Override
-    public void rehearse(PostgresSourceDef source) {}
-
-    @Override
-    public List<String> remove(PostgresSourceDef source) {
-        return List.of();
+    public SourceProbe probe(Env loop, SourceDef source, CaptureLog log) {
+        return new PostgresProbe(
+                loop,
+                source,
+                log,
+                (server, onOpen, onBroken) ->
+                        new ModelLine(loop, clusters.apply(source), server, flaw, onOpen, onBroken),
+                firstReadings.get());
     }
 
     static final class ModelLink implements Connector.Link {
         final Env env;
-        final PostgresSourceDef source;
+        final SourceDef source;
         final ModelCluster cluster;
         final Flaw flaw;
         long ticket;
         private final Timer lookout;
         private Timeline sighted;
 
-        ModelLink(Env env, PostgresSourceDef source, ModelCluster cluster, Flaw flaw) {
+        ModelLink(Env env, SourceDef source, ModelCluster cluster, Flaw flaw) {
             this.env = env;
             this.source = source;
             this.cluster = cluster;
@@ -65,21 +81,16 @@ record ModelConnector(Function<PostgresSourceDef, ModelCluster> clusters, Flaw f
         }
 
         @Override
-        public void probe(long latest, long position) {
+        public ProbeReadings probe(long latest, byte[] readings) {
             ticket = latest;
-        }
-
-        @Override
-        public void checkHistory(Consumer<@Nullable ReusedPositions> answer) {
-            answer.accept(null);
+            return new PrimaryReadings(readings);
         }
 
         @Override
         public SourceStatus.Servers servers() {
-            PostgresSourceDef.Server server =
-                    new PostgresSourceDef.Server("model", sighted.number(), "", "", "", Map.of());
+            ServerUrl server = new ServerUrl("model", sighted.number(), "", "", "", Map.of());
             return new SourceStatus.Servers(
-                    new SourceStatus.Primary(server, sighted, 0, cluster.hasHold, true),
+                    new SourceStatus.Primary(server, sighted.toId(), 0, cluster.hasHold, true),
                     "model",
                     cluster.replayed,
                     0,

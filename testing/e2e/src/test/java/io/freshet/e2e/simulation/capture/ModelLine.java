@@ -1,9 +1,9 @@
 package io.freshet.e2e.simulation.capture;
 
-import io.freshet.connect.api.Timeline;
-import io.freshet.connect.api.Visibility;
-import io.freshet.plan.PostgresSourceDef;
+import io.freshet.plan.ServerUrl;
 import io.freshet.postgres.probe.Line;
+import io.freshet.postgres.server.Timeline;
+import io.freshet.postgres.server.Visibility;
 import io.freshet.runtime.Env;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -28,7 +28,7 @@ final class ModelLine implements Line {
     ModelLine(
             Env env,
             ModelCluster cluster,
-            PostgresSourceDef.Server server,
+            ServerUrl server,
             Flaw flaw,
             Consumer<Timeline> onOpen,
             Consumer<String> onBroken) {

@@ -2,17 +2,19 @@ package io.freshet.e2e.simulation.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.connect.api.Connectors;
 import io.freshet.connect.api.SourceStatus;
-import io.freshet.connect.api.Visibility;
 import io.freshet.connect.capture.CaptureNode;
+import io.freshet.connect.capture.CaptureProbes;
 import io.freshet.connect.capture.log.CaptureClient;
 import io.freshet.controller.ControllerNode;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.core.Frontier;
 import io.freshet.plan.CatalogChange;
-import io.freshet.plan.PostgresSourceDef;
 import io.freshet.postgres.probe.FirstReadings;
-import io.freshet.postgres.probe.PostgresProbe;
+import io.freshet.postgres.probe.PrimaryReadings;
+import io.freshet.postgres.server.PostgresSourceOptions;
+import io.freshet.postgres.server.Visibility;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.Simulation;
@@ -33,23 +35,14 @@ class ReadingsSimulationTest {
 
     ReadingsSimulationTest() {
         for (String node : sim.config().names(Role.CAPTURE)) {
-            sim.node(node).start(env -> CaptureNode.start(env, new ModelConnector(_ -> cluster, Flaw.NONE)));
+            sim.node(node).start(env -> CaptureNode.start(env, connectors()));
         }
         for (String node : sim.config().names(Role.CONTROLLER)) {
-            FirstReadings readings = new FirstReadings();
-            sim.node(node)
-                    .start(env -> ControllerNode.start(
-                            env,
-                            (loop, source) -> new PostgresProbe(
-                                    loop,
-                                    source,
-                                    (server, onOpen, onBroken) ->
-                                            new ModelLine(loop, cluster, server, Flaw.NONE, onOpen, onBroken),
-                                    readings)));
+            sim.node(node).start(env -> ControllerNode.start(env, new CaptureProbes(connectors())));
         }
         await(controller.changeCatalog(List.of(
                 new CatalogChange.CreateSource(cluster.source),
-                new CatalogChange.CreateSource(new PostgresSourceDef(2, "b", cluster.source.servers(), "p", 0, 0)))));
+                new CatalogChange.CreateSource(PostgresSourceOptions.define(2, "b", cluster.source.servers(), "p")))));
     }
 
     @Test
@@ -74,13 +67,21 @@ class ReadingsSimulationTest {
         sim.runUntil(() -> capture.status() != null && capture.status().state() == SourceStatus.State.STREAMING);
         CompletableFuture<SourceProbe.Verdict> verdict = new CompletableFuture<>();
         long far = Long.MAX_VALUE;
-        capture.judge(cluster.primary().timeline, far, 0, new Visibility(0, List.of()), far, verdict::complete);
+        capture.judge(
+                new PrimaryReadings.Pair(cluster.primary().timeline, far, 0, new Visibility(0, List.of()), far)
+                        .encode(),
+                verdict::complete);
         sim.runFor(Duration.ofSeconds(1));
         assertThat(verdict).isNotDone();
 
         await(controller.changeCatalog(List.of(new CatalogChange.AlterSource(cluster.source.resynced()))));
         sim.runFor(Duration.ofSeconds(1));
         assertThat(verdict).isCompletedWithValue(new SourceProbe.Verdict.Moved());
+    }
+
+    private Connectors connectors() {
+        FirstReadings readings = new FirstReadings();
+        return new Connectors(new ModelConnector(_ -> cluster, Flaw.NONE, () -> readings));
     }
 
     private void write() {

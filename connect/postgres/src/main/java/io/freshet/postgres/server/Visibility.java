@@ -1,4 +1,4 @@
-package io.freshet.connect.api;
+package io.freshet.postgres.server;
 
 import java.util.List;
 import java.util.stream.Stream;

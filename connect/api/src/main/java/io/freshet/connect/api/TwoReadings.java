@@ -1,0 +1,110 @@
+package io.freshet.connect.api;
+
+import io.freshet.core.Check;
+import io.freshet.source.SourceProbe;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The probe of an upstream that has no hold. It reads in each round, and leaves the verdict to the log. So round one need give no
+ * position, and waits for no replica.
+ *
+ * @param <R> a first reading
+ */
+public final class TwoReadings<R> implements SourceProbe {
+    /** The upstream's servers. They answer on the probe's loop, or never. */
+    public interface Servers<R> {
+        void readFirst(Consumer<R> reading);
+
+        /** Reads again, and gives both readings as {@link Connector.Link#probe} takes them. */
+        void readSecond(R first, Consumer<byte[]> readings);
+
+        /** Whether they have been heard from in the last 300 ms or so. */
+        boolean isAnswering();
+
+        void close();
+    }
+
+    private final CaptureLog log;
+    private final Servers<R> servers;
+    private long secondReadings;
+
+    public TwoReadings(CaptureLog log, Servers<R> servers) {
+
+        this.log = log;
+        this.servers = servers;
+    }
+
+    @Override
+    public Attempt begin(Duration hold, LongConsumer position) {
+        return new Round(position);
+    }
+
+    @Override
+    public void summarize(Duration timeout, Consumer<Optional<Summary>> callback) {
+        log.summarize(timeout, callback);
+    }
+
+    @Override
+    public boolean isBeingRead() {
+        return log.isStreaming() && servers.isAnswering();
+    }
+
+    @Override
+    public boolean isResponsive() {
+        return isBeingRead() && log.takesReadings();
+    }
+
+    @Override
+    public @Nullable String trouble() {
+        String trouble = log.trouble();
+        return trouble != null || servers.isAnswering() ? trouble : "whose servers don't answer";
+    }
+
+    @Override
+    public void close() {
+        servers.close();
+        log.close();
+    }
+
+    private final class Round implements Attempt {
+        private final long secondReadingsBefore = secondReadings;
+        private @Nullable R first;
+        private boolean over;
+
+        Round(LongConsumer position) {
+            servers.readFirst(reading -> {
+                if (!over) {
+                    first = reading;
+                    position.accept(UNKNOWN_POSITION);
+                }
+            });
+        }
+
+        @Override
+        public void confirm(Consumer<Verdict> callback) {
+            Consumer<Verdict> tell = verdict -> {
+                if (!over) {
+                    callback.accept(verdict);
+                }
+            };
+            servers.readSecond(Check.notNull(first, "the first reading"), readings -> {
+                // Of two attempts that overlap, the earlier instant may have the later position. Only one may count.
+                if (secondReadings++ != secondReadingsBefore) {
+                    tell.accept(new Verdict.Moved());
+                } else if (!over) {
+                    log.judge(readings, tell);
+                    tell.accept(new Verdict.Deferred(false, false));
+                }
+            });
+        }
+
+        @Override
+        public void abandon() {
+            over = true;
+        }
+    }
+}
