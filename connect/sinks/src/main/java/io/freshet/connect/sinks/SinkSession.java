@@ -123,6 +123,7 @@ final class SinkSession implements ViewIntake.Listener {
         if (moment != null && stored != null) {
             ViewVersion version = env.versionAt(moment, view);
             if (intake.hasChanges()
+                    || target.needsCommit()
                     || (now - storedAt >= QUIET_NANOS && !version.frontier().equals(stored.frontier()))) {
                 commit(intake.takeChanges(), version, moment);
             } else {
@@ -142,6 +143,7 @@ final class SinkSession implements ViewIntake.Listener {
     @Override
     public void onContents(List<RowBatch> rows, Moment moment) {
         if (stored != null) {
+            target.resumeFrom(rows);
             return;
         }
         needsOtherContents = !Check.notNull(intake, "the intake").keysAreUnique();

@@ -66,6 +66,14 @@ public interface Target extends AutoCloseable {
     /** Fences every earlier connection, and ends its transaction. A holder that is outranked changes and makes nothing. */
     Claim claim(Holder holder, Permit permit) throws TargetException;
 
+    /** Gets the rows of the version that it shows, before the first commit, if it doesn't enforce the key. It doesn't block. */
+    default void resumeFrom(List<RowBatch> rows) {}
+
+    /** Whether it has something of its own to write, so that a commit is due even without changes. It doesn't block. */
+    default boolean needsCommit() {
+        return false;
+    }
+
     /** Takes the target from what it shows to a later version, at once. */
     void commit(KeyedChanges changes, ViewVersion version) throws TargetException;
 

@@ -5,10 +5,15 @@ import io.freshet.connect.sinks.TargetException.Kind;
 import io.freshet.plan.SinkDef;
 import io.freshet.runtime.config.ClusterConfig;
 import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -17,25 +22,33 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.SslAuthenticationException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
 /** The clients of one connection. One thread at a time uses them, and any may close them. */
 final class KafkaClients {
-    /** A transaction may hold a whole view's difference. A successor or a release aborts one at once. */
-    private static final Duration TRANSACTION_TIMEOUT = Duration.ofMinutes(10);
+    static final int MOST_RECORD_BYTES = 8 << 20;
+    static final int BATCH_BYTES = 64 << 10;
+
+    /**
+     * A transaction may hold a whole view's difference, so it gets the longest of these that the brokers allow. A successor or a release
+     * aborts one at once.
+     */
+    private static final List<Duration> TRANSACTION_TIMEOUTS = LongStream.of(600, 300, 120, 60, 30, 10)
+            .mapToObj(Duration::ofSeconds)
+            .toList();
     /** Time enough to abort an open transaction, which would hold the topic's consumers up. It is within a permit's grace. */
     private static final Duration GOODBYE = Duration.ofSeconds(2);
-
-    private static final int BUFFER_BYTES = 8 << 20;
-    private static final int BATCH_BYTES = 64 << 10;
 
     /** Uses the clients. */
     @FunctionalInterface
@@ -49,8 +62,9 @@ final class KafkaClients {
     /** Held during each call, since a consumer may be closed only between them. */
     private final ReentrantLock inUse = new ReentrantLock();
 
+    private final List<KafkaConsumer<byte[], byte[]>> consumers = new CopyOnWriteArrayList<>();
+
     private volatile @Nullable Admin admin;
-    private volatile @Nullable KafkaConsumer<byte[], byte[]> consumer;
     private volatile @Nullable Producer<byte[], byte[]> producer;
     private volatile boolean isClosed;
 
@@ -65,27 +79,38 @@ final class KafkaClients {
         settings.put(CommonClientConfigs.DEFAULT_API_TIMEOUT_MS_CONFIG, (int) patience.toMillis());
         Admin opened = Admin.create(settings);
         admin = opened;
-        settings.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
+        return new TopicAdmin(opened, openReader(IsolationLevel.READ_COMMITTED), topic.name(), patience);
+    }
+
+    /** It connects only when it is first used. */
+    TopicReader openReader(IsolationLevel isolation) throws TargetException {
+        Map<String, Object> settings = settings();
+        settings.put(CommonClientConfigs.DEFAULT_API_TIMEOUT_MS_CONFIG, (int) patience.toMillis());
+        settings.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, isolation.toString());
         settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
         settings.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
         // A fetch that waits at a topic's end holds up the next read.
         settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 20);
-        settings.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, BUFFER_BYTES / 4);
+        settings.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, MOST_RECORD_BYTES / 4);
         KafkaConsumer<byte[], byte[]> reader =
                 new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
-        consumer = reader;
-        return new TopicAdmin(opened, reader, topic.name(), patience);
+        consumers.add(reader);
+        return new TopicReader(reader, patience);
     }
 
     Producer<byte[], byte[]> openProducer() throws TargetException {
+        return openProducer(TRANSACTION_TIMEOUTS.getFirst());
+    }
+
+    private Producer<byte[], byte[]> openProducer(Duration transactionTimeout) throws TargetException {
         Map<String, Object> settings = settings();
-        settings.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, "freshet-" + topic.name());
-        settings.put(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, (int) TRANSACTION_TIMEOUT.toMillis());
+        settings.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId());
+        settings.put(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, (int) transactionTimeout.toMillis());
         settings.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, patience.toMillis());
         settings.put(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG, (int)
                 patience.plusSeconds(1).toMillis());
-        settings.put(ProducerConfig.BUFFER_MEMORY_CONFIG, BUFFER_BYTES);
-        settings.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, BUFFER_BYTES);
+        settings.put(ProducerConfig.BUFFER_MEMORY_CONFIG, MOST_RECORD_BYTES);
+        settings.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, MOST_RECORD_BYTES);
         settings.put(ProducerConfig.BATCH_SIZE_CONFIG, BATCH_BYTES);
         Producer<byte[], byte[]> opened =
                 new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
@@ -95,9 +120,28 @@ final class KafkaClients {
 
     /** This fences every earlier producer of the topic, and ends its transaction. */
     Producer<byte[], byte[]> openFencingProducer() throws TargetException {
-        Producer<byte[], byte[]> opened = openProducer();
-        opened.initTransactions();
-        return opened;
+        for (Iterator<Duration> timeouts = TRANSACTION_TIMEOUTS.iterator(); ; ) {
+            Producer<byte[], byte[]> opened = openProducer(timeouts.next());
+            try {
+                opened.initTransactions();
+                return opened;
+            } catch (KafkaException e) {
+                Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+                if (cause instanceof TransactionalIdAuthorizationException) {
+                    throw TargetException.refusal(
+                            "the login needs the right Write on the transactional id " + transactionalId());
+                }
+                // The client gives a timeout that is too long no class of its own, unlike the errors that it expects.
+                if (e instanceof ApiException || cause.getClass() != KafkaException.class || !timeouts.hasNext()) {
+                    throw e;
+                }
+                opened.close(Duration.ZERO);
+            }
+        }
+    }
+
+    private String transactionalId() {
+        return "freshet-" + topic.name();
     }
 
     <T> T use(Work<T> work) throws TargetException {
@@ -121,7 +165,7 @@ final class KafkaClients {
         try {
             // The call may have opened another meanwhile.
             interrupt();
-            Optional.ofNullable(consumer).ifPresent(open -> open.close(CloseOptions.timeout(Duration.ZERO)));
+            consumers.forEach(open -> open.close(CloseOptions.timeout(Duration.ZERO)));
         } catch (KafkaException e) {
             // A client that fails to close is gone all the same.
         } finally {
@@ -131,7 +175,7 @@ final class KafkaClients {
 
     private void interrupt() {
         try {
-            Optional.ofNullable(consumer).ifPresent(KafkaConsumer::wakeup);
+            consumers.forEach(KafkaConsumer::wakeup);
             Optional.ofNullable(admin).ifPresent(open -> open.close(Duration.ZERO));
             Optional.ofNullable(producer).ifPresent(open -> open.close(GOODBYE));
         } catch (KafkaException e) {

@@ -20,12 +20,17 @@ import io.freshet.plan.SinkDef;
 import io.freshet.runtime.config.ClusterConfig;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -34,23 +39,32 @@ import org.jspecify.annotations.Nullable;
  * earlier one came. Only a first load commits its pieces one by one.
  */
 public final class KafkaTarget implements Target {
+    /** Below this a row's record is taken to fit any topic. */
+    private static final int SMALL_ROW_BYTES = 4 << 10;
+
     private final SinkDef.Topic destination;
     private final KafkaClients clients;
     private final Scratch scratch;
     private final RecordKeys keys;
     private final JsonRows values;
     private @Nullable Claimed claimed;
-    private @Nullable Load load;
+    private @Nullable TopicLoad load;
 
-    /** @param progress as the claim wrote it */
-    private record Claimed(TopicAdmin admin, TopicDescription topic, TopicWriter writer, TopicProgress progress) {
-        int partitionOf(byte[] key) {
-            return RecordKeys.partitionOf(key, progress.partitions());
-        }
-    }
+    /** The rows that the topic shows, for as long as aborted keys are to be written again. */
+    private volatile @Nullable List<RowBatch> resumedFrom;
 
-    /** @param held the sinks' keys in the topic that the load has not come to */
-    private record Load(TopicContents contents, HeldRecords held) {}
+    /**
+     * @param everything reads aborted records too
+     * @param progress as the claim wrote it
+     */
+    private record Claimed(
+            TopicAdmin admin,
+            TopicReader everything,
+            TopicDescription topic,
+            TopicWriter writer,
+            RowRecords records,
+            AbortedKeys aborted,
+            TopicProgress progress) {}
 
     @FunctionalInterface
     private interface Body {
@@ -70,11 +84,18 @@ public final class KafkaTarget implements Target {
     public Inspection prepare(Holder holder) throws TargetException {
         return clients.use(() -> {
             TopicAdmin admin = clients.openAdmin();
-            TopicDescription topic = admin.require();
+            admin.requireRights();
             TopicProgress last = admin.readProgress(false);
+            if (last == null || last.holder().isReleased()) {
+                // Only this shows whether the brokers take the sink's transactions. There is nobody whom it could
+                // fence.
+                var _ = clients.openFencingProducer();
+            }
+            TopicDescription topic = admin.require();
             TopicSurvey survey = TopicSurvey.of(
                     admin, topic, last, admin.stableEnds(TopicAdmin.partitionsOf(topic)), holder, keys, scratch);
             admin.requireProgress();
+            admin.requireRights();
             return new Inspection(destination, last == null ? null : last.holder(), survey.isNew());
         });
     }
@@ -110,27 +131,52 @@ public final class KafkaTarget implements Target {
             Map<TopicPartition, Long> ends = new HashMap<>(admin.ends(TopicAdmin.partitionsOf(topic)));
             TopicProgress progress = TopicSurvey.of(admin, topic, last, ends, holder, keys, scratch)
                     .progress();
+            TopicReader everything = clients.openReader(IsolationLevel.READ_UNCOMMITTED);
+            RowRecords records = new RowRecords(keys, values, progress.partitions());
+            AbortedKeys aborted = new AbortedKeys(records, scratch);
+            if (progress.shown() != null) {
+                aborted.read(everything, progress.offsets(), ends);
+            }
             ends.putAll(admin.ends(List.of(admin.progress())));
-            TopicWriter writer = new TopicWriter(producer, topic.name(), ends, progress, permit);
+            TopicWriter writer = new TopicWriter(producer, topic.name(), ends, progress, permit, everything::hasAny);
             writer.commit(progress);
-            claimed = new Claimed(admin, topic, writer, progress);
+            claimed = new Claimed(admin, everything, topic, writer, records, aborted, progress);
             return new Granted(progress.shown(), null, false);
         });
+    }
+
+    @Override
+    public void resumeFrom(List<RowBatch> rows) {
+        resumedFrom = Check.notNull(claimed, "a claim").aborted().isEmpty() ? null : rows;
+    }
+
+    @Override
+    public boolean needsCommit() {
+        return resumedFrom != null;
     }
 
     @Override
     public void commit(KeyedChanges changes, ViewVersion version) throws TargetException {
         use(claim -> {
             byte[] frontier = headerOf(version);
+            Outgoing biggest = biggestOf(changes, claim.records());
+            if (biggest != null) {
+                claim.writer().sendAhead(biggest, frontier);
+            }
             changes.<RuntimeException>forEach((operation, row) -> {
-                byte[] key = keys.of(row);
-                claim.writer()
-                        .send(
-                                claim.partitionOf(key),
-                                key,
-                                operation == KeyedChanges.Operation.DELETE ? null : valueOf(row),
-                                frontier);
+                Outgoing record = operation == KeyedChanges.Operation.DELETE
+                        ? claim.records().delete(row)
+                        : claim.records().put(row);
+                var _ = claim.aborted().overwrite(record.partition(), record.key());
+                if (biggest == null || !Arrays.equals(record.key(), biggest.key())) {
+                    claim.writer().send(record, frontier);
+                }
             });
+            List<RowBatch> unchanged = resumedFrom;
+            if (unchanged != null) {
+                claim.aborted().repeat(unchanged, record -> claim.writer().send(record, frontier));
+                resumedFrom = null;
+            }
             claim.writer().commit(claim.progress().showing(version));
         });
     }
@@ -138,19 +184,21 @@ public final class KafkaTarget implements Target {
     @Override
     public void stage(List<RowBatch> rows, boolean isFirst, Staged progress) throws TargetException {
         use(claim -> {
-            load = isFirst ? readTopic(claim) : Check.notNull(load, "a load");
-            byte[] frontier = headerOf(progress.version());
+            TopicLoad running = isFirst ? readTopic(claim) : Check.notNull(load, "a load");
+            load = running;
+            List<Outgoing> piece = new ArrayList<>();
             RowReader row = new RowReader();
             for (RowBatch batch : rows) {
                 for (RowBatch.Cursor entry = batch.cursor(); entry.next(); ) {
-                    byte[] key = keys.of(row.wrap(entry));
-                    byte[] value = valueOf(row);
-                    int partition = claim.partitionOf(key);
-                    if (!load.held().remove(partition, key, value)) {
-                        load.contents().overwrite(partition, key);
-                        claim.writer().send(partition, key, value, frontier);
-                    }
+                    running.compare(claim.records().put(row.wrap(entry))).ifPresent(piece::add);
                 }
+            }
+            if (!piece.isEmpty()) {
+                byte[] frontier = headerOf(progress.version());
+                Collections.swap(
+                        piece, 0, piece.indexOf(Collections.max(piece, Comparator.comparingInt(Outgoing::bytes))));
+                claim.writer().sendAhead(piece.getFirst(), frontier);
+                piece.stream().skip(1).forEach(record -> claim.writer().send(record, frontier));
             }
             if (!claim.progress().complete()) {
                 claim.writer().commit(claim.progress());
@@ -161,13 +209,10 @@ public final class KafkaTarget implements Target {
     @Override
     public void publish(ViewVersion version) throws TargetException {
         use(claim -> {
-            Load ending = Check.notNull(load, "a load");
+            TopicLoad ending = Check.notNull(load, "a load");
             load = null;
-            if (ending.contents().hasForeignValues()) {
-                throw TargetException.refusal(TopicSurvey.FOREIGN_RECORDS);
-            }
             byte[] frontier = headerOf(version);
-            ending.held().forEach((key, partition) -> claim.writer().send(partition, key, null, frontier));
+            ending.deleteRest(record -> claim.writer().send(record, frontier));
             claim.writer().commit(claim.progress().showing(version));
         });
     }
@@ -201,17 +246,28 @@ public final class KafkaTarget implements Target {
         clients.close();
     }
 
-    private Load readTopic(Claimed claim) throws ExecutionException, InterruptedException {
-        List<TopicPartition> partitions = TopicAdmin.partitionsOf(claim.topic());
-        Seals seals = new Seals(claim.progress().topicId(), claim.progress(), true);
-        Load begun = new Load(new TopicContents(partitions.size(), seals, scratch), new HeldRecords(scratch));
-        claim.admin().readAll(claim.admin().ends(partitions), record -> {
-            boolean isSinks = begun.contents().add(record);
-            if (record.key() != null) {
-                begun.held().put(record.partition(), record.key(), isSinks ? record.value() : null);
+    private TopicLoad readTopic(Claimed claim) throws ExecutionException, InterruptedException {
+        return new TopicLoad(
+                claim.admin(),
+                claim.everything(),
+                claim.admin().ends(TopicAdmin.partitionsOf(claim.topic())),
+                new Seals(claim.progress().topicId(), claim.progress(), true),
+                claim.records(),
+                scratch);
+    }
+
+    /** Null if all rows are small. */
+    private static @Nullable Outgoing biggestOf(KeyedChanges changes, RowRecords records) throws TargetException {
+        AtomicReference<@Nullable Outgoing> biggest = new AtomicReference<>();
+        changes.<RuntimeException>forEach((operation, row) -> {
+            if (operation != KeyedChanges.Operation.DELETE
+                    && row.end(row.columns() - 1) - row.start(0) > SMALL_ROW_BYTES) {
+                Outgoing record = records.put(row);
+                Outgoing earlier = biggest.get();
+                biggest.set(earlier == null || record.bytes() > earlier.bytes() ? record : earlier);
             }
         });
-        return begun;
+        return biggest.get();
     }
 
     private void use(Body body) throws TargetException {
@@ -220,10 +276,6 @@ public final class KafkaTarget implements Target {
             body.run(claim);
             return true;
         });
-    }
-
-    private byte[] valueOf(RowReader row) {
-        return values.append(row, new StringBuilder()).toString().getBytes(UTF_8);
     }
 
     private static byte[] headerOf(ViewVersion version) {

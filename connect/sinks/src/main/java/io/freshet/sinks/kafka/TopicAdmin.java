@@ -8,23 +8,27 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +41,11 @@ final class TopicAdmin {
 
     private static final Map<String, String> COMPACTED =
             Map.of(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT);
+    private static final Map<String, String> FOR_ROWS = Map.of(
+            TopicConfig.CLEANUP_POLICY_CONFIG,
+            TopicConfig.CLEANUP_POLICY_COMPACT,
+            TopicConfig.MAX_MESSAGE_BYTES_CONFIG,
+            Integer.toString(KafkaClients.MOST_RECORD_BYTES));
     /** Only closed segments are compacted, and a progress topic gets many records a second. */
     private static final Map<String, String> PROGRESS_SETTINGS = Map.of(
             TopicConfig.CLEANUP_POLICY_CONFIG,
@@ -44,19 +53,20 @@ final class TopicAdmin {
             TopicConfig.SEGMENT_BYTES_CONFIG,
             Integer.toString(64 << 20));
 
-    private static final byte[] NO_ROWS_KEY = "{}".getBytes(StandardCharsets.UTF_8);
+    /** No row has this key, so a tombstone for it means nothing to any consumer. */
+    static final byte[] NO_ROWS_KEY = "{}".getBytes(StandardCharsets.UTF_8);
 
     private final Admin admin;
     private final Retention retention;
-    private final KafkaConsumer<byte[], byte[]> consumer;
+    private final TopicReader committed;
     private final String topic;
     private final TopicPartition progress;
     private final Duration patience;
 
-    TopicAdmin(Admin admin, KafkaConsumer<byte[], byte[]> consumer, String topic, Duration patience) {
+    TopicAdmin(Admin admin, TopicReader committed, String topic, Duration patience) {
         this.admin = admin;
         this.retention = new Retention(admin);
-        this.consumer = consumer;
+        this.committed = committed;
         this.topic = topic;
         this.progress = new TopicPartition(topic + TopicProgress.SUFFIX, 0);
         this.patience = patience;
@@ -72,17 +82,26 @@ final class TopicAdmin {
         return progress;
     }
 
-    boolean hasProgressTopic() throws ExecutionException, InterruptedException {
+    boolean hasProgressTopic() throws ExecutionException, InterruptedException, TargetException {
         return describe(progress.topic()).isPresent();
     }
 
-    /** The topic, which is made, compacted and with the brokers' defaults, if it is missing. */
-    TopicDescription require() throws ExecutionException, InterruptedException {
-        return require(new NewTopic(topic, Optional.empty(), Optional.empty()).configs(COMPACTED));
+    /** The topic, which is made, compacted and with the brokers' default partitions and replicas, if it is missing. */
+    TopicDescription require() throws ExecutionException, InterruptedException, TargetException {
+        try {
+            return require(new NewTopic(topic, Optional.empty(), Optional.empty()).configs(FOR_ROWS));
+        } catch (ExecutionException e) {
+            // A host may cap the size of records, or keep that setting to itself.
+            if (e.getCause() instanceof PolicyViolationException
+                    || e.getCause() instanceof InvalidConfigurationException) {
+                return require(new NewTopic(topic, Optional.empty(), Optional.empty()).configs(COMPACTED));
+            }
+            throw e;
+        }
     }
 
     /** A progress that expires costs only a load. */
-    void requireProgress() throws ExecutionException, InterruptedException {
+    void requireProgress() throws ExecutionException, InterruptedException, TargetException {
         var _ = require(new NewTopic(progress.topic(), Optional.of(1), Optional.empty()).configs(PROGRESS_SETTINGS));
         var _ = retention.keep(progress.topic(), PROGRESS_SETTINGS);
     }
@@ -95,17 +114,39 @@ final class TopicAdmin {
         }
     }
 
+    /** Refuses a login that the brokers say may not read and write both topics. Not all brokers say. */
+    void requireRights() throws ExecutionException, InterruptedException, TargetException {
+        for (String name : List.of(topic, progress.topic())) {
+            Set<AclOperation> allowed = describe(name, new DescribeTopicsOptions().includeAuthorizedOperations(true))
+                    .map(TopicDescription::authorizedOperations)
+                    .orElse(Set.of());
+            if (!allowed.isEmpty() && !allowed.containsAll(List.of(AclOperation.READ, AclOperation.WRITE))) {
+                throw TargetException.refusal("the login needs the rights Read and Write on topic " + name);
+            }
+        }
+    }
+
     boolean expires() throws ExecutionException, InterruptedException {
         return retention.expires(topic);
     }
 
-    Optional<TopicDescription> describe(String name) throws ExecutionException, InterruptedException {
+    Optional<TopicDescription> describe(String name) throws ExecutionException, InterruptedException, TargetException {
+        return describe(name, new DescribeTopicsOptions());
+    }
+
+    private Optional<TopicDescription> describe(String name, DescribeTopicsOptions options)
+            throws ExecutionException, InterruptedException, TargetException {
         try {
-            return Optional.ofNullable(
-                    admin.describeTopics(List.of(name)).allTopicNames().get().get(name));
+            return Optional.ofNullable(admin.describeTopics(List.of(name), options)
+                    .allTopicNames()
+                    .get()
+                    .get(name));
         } catch (ExecutionException e) {
             if (e.getCause() instanceof UnknownTopicOrPartitionException) {
                 return Optional.empty();
+            }
+            if (e.getCause() instanceof TopicAuthorizationException) {
+                throw TargetException.refusal("the login needs the rights Describe, Read and Write on topic " + name);
             }
             throw e;
         }
@@ -119,7 +160,7 @@ final class TopicAdmin {
 
     /** How far a consumer can read, which is to the first open transaction. */
     Map<TopicPartition, Long> stableEnds(Collection<TopicPartition> partitions) {
-        return consumer.endOffsets(partitions);
+        return committed.ends(partitions);
     }
 
     Map<Integer, Long> starts(TopicDescription described) throws ExecutionException, InterruptedException {
@@ -149,7 +190,7 @@ final class TopicAdmin {
         producer.abortTransaction();
         for (long start = System.nanoTime(); !withOpenTransactions(hanging).isEmpty(); Thread.sleep(POLL)) {
             if (System.nanoTime() - start > patience.toNanos()) {
-                throw unreadable();
+                throw TopicReader.unreadable();
             }
         }
     }
@@ -177,11 +218,9 @@ final class TopicAdmin {
         long from = ends.getOrDefault(progress, 0L);
         AtomicReference<byte @Nullable []> last = new AtomicReference<>();
 
-        consumer.assign(ends.keySet());
         for (long tail = FIRST_TAIL; last.get() == null && from > 0; tail *= FIRST_TAIL) {
             from = Math.max(0, from - tail);
-            consumer.seek(progress, from);
-            readTo(ends, record -> last.set(record.value()));
+            committed.read(Map.of(progress, from), ends, record -> last.set(record.value()));
         }
         byte[] value = last.get();
         return value == null ? null : TopicProgress.parse(value);
@@ -197,58 +236,19 @@ final class TopicAdmin {
                         end.getValue() < offsets.getOrDefault(end.getKey().partition(), 0L))) {
             return false;
         }
-        consumer.assign(ends.keySet());
-        ends.keySet()
-                .forEach(partition -> consumer.seek(partition, offsets.getOrDefault(partition.partition(), 1L) - 1));
+        Map<TopicPartition, Long> lasts = new HashMap<>();
+        ends.keySet().forEach(partition -> lasts.put(partition, offsets.getOrDefault(partition.partition(), 1L) - 1));
         Map<Integer, Long> unseen = new HashMap<>(offsets);
-        return !readUntil(ends, record -> !unseen.remove(record.partition(), record.offset() + 1)) && unseen.isEmpty();
+        return !committed.finds(lasts, ends, record -> !unseen.remove(record.partition(), record.offset() + 1))
+                && unseen.isEmpty();
     }
 
     /** Visits every committed record, at least up to these ends. */
     void readAll(Map<TopicPartition, Long> ends, Consumer<ConsumerRecord<byte[], byte[]>> visitor) {
-        consumer.assign(ends.keySet());
-        consumer.seekToBeginning(ends.keySet());
-        readTo(ends, visitor);
+        committed.read(Map.of(), ends, visitor);
     }
 
-    private void readTo(Map<TopicPartition, Long> ends, Consumer<ConsumerRecord<byte[], byte[]>> visitor) {
-        var _ = readUntil(ends, record -> {
-            visitor.accept(record);
-            return false;
-        });
-    }
-
-    /** Says whether it came to such a record. */
-    private boolean readUntil(Map<TopicPartition, Long> ends, Predicate<ConsumerRecord<byte[], byte[]>> wanted) {
-        long movedAt = System.nanoTime();
-        for (long left = unread(ends); left > 0; ) {
-            for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL)) {
-                if (wanted.test(record)) {
-                    return true;
-                }
-            }
-            long before = left;
-            left = unread(ends);
-            if (left < before) {
-                movedAt = System.nanoTime();
-            } else if (System.nanoTime() - movedAt > patience.toNanos()) {
-                throw unreadable();
-            }
-        }
-        return false;
-    }
-
-    private static TimeoutException unreadable() {
-        return new TimeoutException("the topic can't be read to its end: another producer's transaction may be open");
-    }
-
-    private long unread(Map<TopicPartition, Long> ends) {
-        return ends.entrySet().stream()
-                .mapToLong(end -> Math.max(0, end.getValue() - consumer.position(end.getKey())))
-                .sum();
-    }
-
-    private TopicDescription require(NewTopic wanted) throws ExecutionException, InterruptedException {
+    private TopicDescription require(NewTopic wanted) throws ExecutionException, InterruptedException, TargetException {
         Optional<TopicDescription> found = describe(wanted.name());
         if (found.isEmpty()) {
             create(wanted);
@@ -263,10 +263,15 @@ final class TopicAdmin {
         return found.get();
     }
 
-    private void create(NewTopic wanted) throws ExecutionException, InterruptedException {
+    private void create(NewTopic wanted) throws ExecutionException, InterruptedException, TargetException {
         try {
             admin.createTopics(List.of(wanted)).all().get();
         } catch (ExecutionException e) {
+            if (e.getCause() instanceof TopicAuthorizationException) {
+                throw TargetException.refusal(
+                        "topic " + wanted.name()
+                                + " is missing, and the login may not make it: give it the right Create, or make the topic with cleanup.policy=compact");
+            }
             if (!(e.getCause() instanceof TopicExistsException)) {
                 throw e;
             }

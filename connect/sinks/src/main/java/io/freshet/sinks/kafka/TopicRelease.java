@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.IsolationLevel;
 import org.jspecify.annotations.Nullable;
 
 /** Ends a sink's hold on its topic. The pieces of an unfinished load are records like any other, and stay. */
@@ -42,7 +43,13 @@ public final class TopicRelease {
         if (!isSuperseded(released, last)) {
             TopicProgress progress =
                     last == null ? TopicProgress.none(released.over(null)) : last.heldBy(released.over(last.holder()));
-            new TopicWriter(producer, topic, admin.ends(List.of(admin.progress())), progress, () -> true)
+            new TopicWriter(
+                            producer,
+                            topic,
+                            admin.ends(List.of(admin.progress())),
+                            progress,
+                            () -> true,
+                            clients.openReader(IsolationLevel.READ_UNCOMMITTED)::hasAny)
                     .commit(progress);
         }
     }

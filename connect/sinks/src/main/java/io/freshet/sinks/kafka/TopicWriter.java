@@ -4,11 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.connect.sinks.Permit;
 import io.freshet.connect.sinks.TargetException;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.producer.Producer;
@@ -19,19 +23,31 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The transactions of a producer that has been initialised. It accounts for every offset: each record takes one, and so does the marker
- * that ends a transaction in a partition. So a loss shows, and so does anybody else's record.
+ * that ends a transaction in a partition. So a loss shows, and so does anybody else's record. Brokers may add markers of their own, as
+ * Redpanda does when a transaction begins, so offsets that it can't account for are read.
  */
 final class TopicWriter {
     static final String FRONTIER_HEADER = "freshet.frontier";
+    static final String REPEAT_HEADER = "freshet.repeat";
+
+    /** Looks between offsets. */
+    interface Gaps {
+        /** Whether any record is there, committed or not. */
+        boolean hasAny(Map<TopicPartition, Long> starts, Map<TopicPartition, Long> ends);
+    }
+
+    private record Gap(TopicPartition partition, long start, long end) {}
 
     private final Producer<byte[], byte[]> producer;
     private final String topic;
     private final String topicId;
     private final Permit permit;
-    /** The offset that is due next in each partition, also of the progress. The producer's thread adds to this and the next two. */
+    private final Gaps gaps;
+    /** The offset that is due next in each partition, also of the progress. The producer's thread adds to this and the next three. */
     private final Map<TopicPartition, Long> due;
 
     private final Map<Integer, Long> recordEnds;
+    private final Queue<Gap> unread = new ConcurrentLinkedQueue<>();
     private final Set<TopicPartition> written = ConcurrentHashMap.newKeySet();
     /** Those of the last transaction, whose markers are written just after its commit has returned. */
     private Set<TopicPartition> awaitingMarkers = Set.of();
@@ -49,7 +65,9 @@ final class TopicWriter {
             String topic,
             Map<TopicPartition, Long> ends,
             TopicProgress from,
-            Permit permit) {
+            Permit permit,
+            Gaps gaps) {
+        this.gaps = gaps;
         this.producer = producer;
         this.topic = topic;
         this.topicId = from.topicId();
@@ -64,12 +82,32 @@ final class TopicWriter {
                 "the topic was claimed by another, has lost or gained records, or was altered or deleted");
     }
 
-    /** A null value is a tombstone. */
-    void send(int partition, byte[] key, byte @Nullable [] value, byte[] frontier) {
+    /** After a failure it sends nothing more, and the commit fails. */
+    void send(Outgoing outgoing, byte[] frontier) {
+        if (isOutOfStep || failure != null) {
+            return;
+        }
         begin();
-        ProducerRecord<byte[], byte[]> record = new ProducerRecord<>(topic, partition, key, value);
-        record.headers().add(FRONTIER_HEADER, frontier).add(Seals.HEADER, Seals.of(topicId, key, value));
+        ProducerRecord<byte[], byte[]> record =
+                new ProducerRecord<>(topic, outgoing.partition(), outgoing.key(), outgoing.value());
+        record.headers()
+                .add(FRONTIER_HEADER, frontier)
+                .add(Seals.HEADER, Seals.of(topicId, outgoing.key(), outgoing.value()));
+        if (outgoing.isRepeat()) {
+            record.headers().add(REPEAT_HEADER, new byte[0]);
+        }
         var _ = producer.send(record, this::onAnswer);
+    }
+
+    /**
+     * Sends the biggest of some records ahead of the others. If the topic may refuse it, this waits for the answer, or each try would
+     * write and abort all the others.
+     */
+    void sendAhead(Outgoing biggest, byte[] frontier) throws ExecutionException, TargetException {
+        send(biggest, frontier);
+        if (biggest.bytes() > KafkaClients.BATCH_BYTES) {
+            flush();
+        }
     }
 
     /** Commits what has been sent, together with the progress. */
@@ -86,6 +124,9 @@ final class TopicWriter {
         // The client's commit has been seen to overtake a record that was sent just before it: see journal/sinks.md.
         flush();
         var _ = stored.get();
+        if (!areGapsEmpty()) {
+            throw moved();
+        }
         permit.beginCommit();
         producer.commitTransaction();
         permit.onCommitted();
@@ -99,11 +140,48 @@ final class TopicWriter {
     boolean accountsFor(Map<TopicPartition, Long> ends) {
         Set<TopicPartition> excused = awaitingMarkers;
         awaitingMarkers = Set.of();
-        return ends.keySet().equals(due.keySet())
-                && ends.entrySet().stream().allMatch(end -> {
-                    long missing = due.getOrDefault(end.getKey(), 0L) - end.getValue();
-                    return missing == 0 || (missing == 1 && excused.contains(end.getKey()));
-                });
+        if (!ends.keySet().equals(due.keySet())) {
+            return false;
+        }
+        for (Map.Entry<TopicPartition, Long> end : ends.entrySet()) {
+            long missing = due.getOrDefault(end.getKey(), 0L) - end.getValue();
+            if (missing > (excused.contains(end.getKey()) ? 1 : 0)) {
+                return false;
+            }
+            if (missing < 0) {
+                moveTo(end.getKey(), end.getValue(), end.getValue());
+            }
+        }
+        return areGapsEmpty();
+    }
+
+    /** Each reading takes one gap of each partition. */
+    private boolean areGapsEmpty() {
+        while (!unread.isEmpty()) {
+            Map<TopicPartition, Long> starts = new HashMap<>();
+            Map<TopicPartition, Long> ends = new HashMap<>();
+            for (Iterator<Gap> each = unread.iterator(); each.hasNext(); ) {
+                Gap gap = each.next();
+                if (starts.putIfAbsent(gap.partition(), gap.start()) == null) {
+                    ends.put(gap.partition(), gap.end());
+                    each.remove();
+                }
+            }
+            if (gaps.hasAny(starts, ends)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Takes the offset at which a partition was found to go on, and the one that is due after that. */
+    private void moveTo(TopicPartition partition, long found, long next) {
+        Long expected = due.put(partition, next);
+        if (expected == null || found < expected) {
+            isOutOfStep = true;
+        } else if (found > expected) {
+            unread.add(new Gap(partition, expected, found));
+        }
     }
 
     private void begin() {
@@ -130,9 +208,7 @@ final class TopicWriter {
         }
         TopicPartition partition = new TopicPartition(record.topic(), record.partition());
         written.add(partition);
-        if (!Objects.equals(due.put(partition, record.offset() + 1), record.offset())) {
-            isOutOfStep = true;
-        }
+        moveTo(partition, record.offset(), record.offset() + 1);
         if (record.topic().equals(topic)) {
             recordEnds.put(record.partition(), record.offset() + 1);
         }

@@ -13,6 +13,8 @@ import org.apache.kafka.clients.producer.MockProducer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TopicWriterTest {
     private static final TopicPartition ROWS = new TopicPartition("t", 0);
@@ -32,10 +34,14 @@ class TopicWriterTest {
                 }
             };
 
+    /** Whether offsets that the writer can't account for hold records, or only markers. */
+    private boolean hasOthers = true;
+
     private TopicWriter writerOfARow(long end, Permit permit) {
         producer.initTransactions();
-        TopicWriter writer = new TopicWriter(producer, "t", Map.of(ROWS, end, PROGRESS, 0L), NOTHING, permit);
-        writer.send(0, BYTES, BYTES, BYTES);
+        TopicWriter writer =
+                new TopicWriter(producer, "t", Map.of(ROWS, end, PROGRESS, 0L), NOTHING, permit, (_, _) -> hasOthers);
+        writer.send(new Outgoing(0, BYTES, BYTES, false), BYTES);
         return writer;
     }
 
@@ -68,5 +74,21 @@ class TopicWriterTest {
         assertThat(writer.accountsFor(withoutMarker)).isFalse();
         assertThat(writer.accountsFor(Map.of(ROWS, 2L, PROGRESS, 2L))).isTrue();
         assertThat(writer.accountsFor(Map.of(ROWS, 3L, PROGRESS, 2L))).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void goesOnPastOffsetsOnlyIfTheyHoldNoRecord(boolean isRecord) throws Exception {
+        hasOthers = isRecord;
+        // The mock's first offset is 0, so one has been skipped.
+        TopicWriter writer = writerOfARow(-1, () -> true);
+        if (isRecord) {
+            assertThatThrownBy(() -> writer.commit(NOTHING)).isInstanceOf(TargetException.class);
+            assertThat(commits).isEmpty();
+        } else {
+            writer.commit(NOTHING);
+            assertThat(writer.accountsFor(Map.of(ROWS, 3L, PROGRESS, 2L))).isTrue();
+            assertThat(writer.accountsFor(Map.of(ROWS, 2L, PROGRESS, 2L))).isFalse();
+        }
     }
 }

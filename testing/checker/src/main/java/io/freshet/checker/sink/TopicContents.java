@@ -14,8 +14,16 @@ import org.jspecify.annotations.Nullable;
 
 /** What a consumer makes of a topic: the last row of each key. It checks that each change comes once, in its frontier's transaction. */
 final class TopicContents {
-    /** A record, whose row is null in a tombstone. */
-    record Change(String key, @Nullable String row, Frontier frontier) {}
+    /**
+     * A record, whose row is null in a tombstone.
+     *
+     * @param isRepeat whether its header says that it only undoes an aborted record
+     */
+    record Change(String key, @Nullable String row, Frontier frontier, boolean isRepeat) {
+        Change(String key, @Nullable String row, Frontier frontier) {
+            this(key, row, frontier, false);
+        }
+    }
 
     private final String topic;
     private final Verdict verdict;
@@ -32,13 +40,16 @@ final class TopicContents {
         Set<String> keys = new HashSet<>();
         for (Change change : changes) {
             String before = change.row() == null ? rows.remove(change.key()) : rows.put(change.key(), change.row());
-            check(!Objects.equals(before, change.row()), change, "changes nothing");
+            check(
+                    Objects.equals(before, change.row()) == change.isRepeat(),
+                    change,
+                    change.isRepeat() ? "is no repeat" : "changes nothing");
             check(keys.add(change.key()), change, "is the second of its key in one transaction");
             if (frontier == null) {
                 check(last.equals(Frontier.EMPTY), change, "is a piece of a load, though the first has ended");
             } else {
                 check(change.frontier().equals(frontier), change, "is in the transaction of " + frontier);
-                check(!frontier.equals(last), change, "is in its frontier's second transaction");
+                check(change.isRepeat() || !frontier.equals(last), change, "is in its frontier's second transaction");
             }
         }
         last = Objects.requireNonNullElse(frontier, last);

@@ -116,13 +116,14 @@ final class TopicReader extends TargetReader {
         String key = text(parse(record.key()), sink.key());
         Frontier frontier = Frontier.parse(
                 new String(record.headers().lastHeader("freshet.frontier").value(), UTF_8));
+        boolean isRepeat = record.headers().lastHeader("freshet.repeat") != null;
         if (record.value() == null) {
-            return new TopicContents.Change(key, null, frontier);
+            return new TopicContents.Change(key, null, frontier, isRepeat);
         }
         JsonNode row = parse(record.value());
         context.verdict()
                 .check(Promise.SENT_ONCE, key.equals(text(row, sink.key())), () -> record + " has another row's key");
-        return new TopicContents.Change(key, text(row, sink.columns()), frontier);
+        return new TopicContents.Change(key, text(row, sink.columns()), frontier, isRepeat);
     }
 
     private static String text(JsonNode object, List<String> columns) {

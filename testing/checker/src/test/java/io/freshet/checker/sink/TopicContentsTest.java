@@ -57,6 +57,11 @@ class TopicContentsTest {
     }
 
     @Test
+    void aChangeThatPassesForARepeatIsCaught() {
+        assertCaught(SECOND, new Change("a", "a2", SECOND, true));
+    }
+
+    @Test
     void anUpdateAsADeleteAndAnInsertIsCaught() {
         assertCaught(SECOND, new Change("a", null, SECOND), new Change("a", "a2", SECOND));
     }

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -51,16 +52,16 @@ class KafkaSinkTest {
         return topics.records(topic);
     }
 
-    /** Every record must change what the topic adds up to. */
+    /** Every record must change what the topic adds up to, unless it says that it repeats, and then it must not. */
     private static void awaitEqual(String name, int gateway) throws Exception {
         eventually(() -> {
             Map<String, String> values = new HashMap<>();
             for (ConsumerRecord<String, String> record : records(name)) {
-                assertThat(
-                                record.value() == null
-                                        ? values.remove(record.key())
-                                        : values.put(record.key(), record.value()))
-                        .isNotEqualTo(record.value());
+                String before =
+                        record.value() == null ? values.remove(record.key()) : values.put(record.key(), record.value());
+                assertThat(Objects.equals(before, record.value()))
+                        .as("%s", record)
+                        .isEqualTo(record.headers().lastHeader("freshet.repeat") != null);
             }
             assertThat(values.values().stream().sorted())
                     .as(

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sink is current only while its topic equals its view, and deletes no record of anybody else's. */
 class TopicIntegrityTest {
@@ -102,6 +103,7 @@ class TopicIntegrityTest {
             }
             trial.change(name, random);
             trial.comeBack(name, absence, topics.sink(name), () -> topics.values(name));
+            trial.awaitEqual(name, () -> Topics.valuesOf(topics.recordsWithAborted(name)));
         }
     }
 
@@ -187,6 +189,50 @@ class TopicIntegrityTest {
         trial.sql("ALTER SINK refilled START");
         awaitEqual("unmarked");
         awaitEqual("refilled");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"undone_idle", "undone_busy", "undone_loaded"})
+    void aConsumerThatReadsAbortedRecordsEndsOnTheViewsValues(String name) throws Exception {
+        createSink(name, 5);
+        trial.sql("ALTER SINK " + name + " STOP");
+        topics.abort(name, "{\"k\":1}", "changed", "{\"k\":2}", null, "{\"k\":3}", "changed", "{\"k\":9}", "added");
+        boolean changes = !name.equals("undone_idle");
+        if (changes) {
+            trial.sql("UPDATE orders." + name + " SET v = 'later' WHERE k = 3");
+        }
+        if (name.equals("undone_loaded")) {
+            topics.delete(name + ".freshet-progress");
+        }
+        trial.sql("ALTER SINK " + name + " START");
+        trial.awaitEqual(name, () -> Topics.valuesOf(topics.recordsWithAborted(name)));
+        awaitEqual(name);
+
+        // Nothing else is repeated, and nothing twice.
+        trial.sql(
+                "ALTER SINK " + name + " STOP",
+                "ALTER SINK " + name + " START",
+                "UPDATE orders." + name + " SET v = 'last' WHERE k = 5");
+        awaitEqual(name);
+        assertThat(topics.records(name))
+                .hasSize(10)
+                .filteredOn(record -> record.headers().lastHeader("freshet.repeat") != null)
+                .hasSize(changes ? 3 : 4);
+    }
+
+    @Test
+    void aRowThatItsTopicRefusesKeepsTheOthersFromBeingSent() throws Exception {
+        createSink("bulky", 50);
+        trial.sql("UPDATE orders.bulky SET v = repeat('x', 2000000) WHERE k = 50");
+        awaitEqual("bulky");
+
+        topics.configure("bulky", Map.of("cleanup.policy", "compact", "max.message.bytes", "1000000"));
+        trial.sql("UPDATE orders.bulky SET v = repeat('y', CASE k WHEN 25 THEN 2000000 ELSE 5000 END)");
+        trial.awaitReason("bulky", "RecordTooLarge");
+        assertThat(topics.recordsWithAborted("bulky")).hasSize(51);
+
+        trial.sql("UPDATE orders.bulky SET v = 'short' WHERE k = 25");
+        awaitEqual("bulky");
     }
 
     @Test

@@ -46,8 +46,33 @@ record Topics(KafkaBroker broker) {
     }
 
     List<ConsumerRecord<String, String>> records(String topic) {
+        return records(topic, settings());
+    }
+
+    /** As a consumer with default settings gets them. */
+    List<ConsumerRecord<String, String>> recordsWithAborted(String topic) {
+        Map<String, Object> settings = settings();
+        settings.remove("isolation.level");
+        return records(topic, settings);
+    }
+
+    /** Writes these keys and values, of which a value may be null, as a holder that dies does. */
+    void abort(String topic, @Nullable String... keysAndValues) {
+        try (KafkaProducer<String, String> holder = rivalOf(topic)) {
+            holder.initTransactions();
+            holder.beginTransaction();
+            for (int i = 0; i < keysAndValues.length; i += 2) {
+                var _ = holder.send(new ProducerRecord<>(topic, keysAndValues[i], keysAndValues[i + 1]));
+            }
+            holder.flush();
+            holder.abortTransaction();
+        }
+    }
+
+    private static List<ConsumerRecord<String, String>> records(String topic, Map<String, Object> settings) {
         List<ConsumerRecord<String, String>> records = new ArrayList<>();
-        try (KafkaConsumer<String, String> consumer = consumer()) {
+        try (KafkaConsumer<String, String> consumer =
+                new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
             consumer.assign(consumer.partitionsFor(topic).stream()
                     .map(each -> new TopicPartition(topic, each.partition()))
                     .toList());
@@ -63,8 +88,12 @@ record Topics(KafkaBroker broker) {
 
     /** The values that are left of its records, in order. */
     List<String> values(String topic) {
+        return valuesOf(records(topic));
+    }
+
+    static List<String> valuesOf(List<ConsumerRecord<String, String>> records) {
         Map<String, String> values = new HashMap<>();
-        records(topic).forEach(record -> values.compute(record.key(), (_, _) -> record.value()));
+        records.forEach(record -> values.compute(record.key(), (_, _) -> record.value()));
         return values.values().stream().sorted().toList();
     }
 
