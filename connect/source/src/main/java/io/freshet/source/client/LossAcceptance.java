@@ -3,6 +3,7 @@ package io.freshet.source.client;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
+import io.freshet.source.LostCommits.LossAccepted;
 import io.freshet.source.wire.ProbeProtocol;
 import java.time.Duration;
 import java.util.Optional;
@@ -14,17 +15,12 @@ public final class LossAcceptance implements LeaderLink.Listener<ProbeProtocol.R
 
     private final LeaderLink<ProbeProtocol.Request, ProbeProtocol.Reply> link;
     private final Timer deadline;
-    private final Consumer<Optional<ProbeProtocol.LossAccepted>> callback;
+    private final Consumer<Optional<LossAccepted>> callback;
 
-    private LossAcceptance(Env env, String source, Consumer<Optional<ProbeProtocol.LossAccepted>> callback) {
+    public LossAcceptance(Env env, String source, Consumer<Optional<LossAccepted>> callback) {
         this.callback = callback;
         this.deadline = env.schedule(PATIENCE, () -> end(Optional.empty()));
         this.link = new LeaderLink<>(env, env.config().sourceVoters(source), ProbeProtocol.PROTOCOL, this);
-    }
-
-    /** The callback runs once, with nothing if no primary has answered in time. It needs cluster version 7. */
-    public static void send(Env env, String source, Consumer<Optional<ProbeProtocol.LossAccepted>> callback) {
-        var _ = new LossAcceptance(env, source, callback);
     }
 
     @Override
@@ -35,11 +31,11 @@ public final class LossAcceptance implements LeaderLink.Listener<ProbeProtocol.R
     @Override
     public void onMessage(ProbeProtocol.Reply reply) {
         if (reply instanceof ProbeProtocol.LossAccepted accepted) {
-            end(Optional.of(accepted));
+            end(Optional.of(new LossAccepted(accepted.wasAny(), accepted.refusal())));
         }
     }
 
-    private void end(Optional<ProbeProtocol.LossAccepted> outcome) {
+    private void end(Optional<LossAccepted> outcome) {
         deadline.cancel();
         link.close();
         callback.accept(outcome);

@@ -6,8 +6,8 @@ import io.freshet.cli.CommandException;
 import io.freshet.cli.status.Admin;
 import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
-import io.freshet.source.client.LossAcceptance;
-import io.freshet.source.wire.ProbeProtocol.LossAccepted;
+import io.freshet.source.LostCommits;
+import io.freshet.source.LostCommits.LossAccepted;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +42,7 @@ final class AcceptLossCommand extends ClusterCommand {
 
     static Optional<LossAccepted> send(Admin admin, String source) {
         CompletableFuture<Optional<LossAccepted>> answer = new CompletableFuture<>();
-        admin.env().execute(() -> LossAcceptance.send(admin.env(), source, answer::complete));
+        admin.env().execute(() -> LostCommits.accept(admin.env(), source, answer::complete));
         return answer.join();
     }
 

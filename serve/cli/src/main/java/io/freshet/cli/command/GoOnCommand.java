@@ -7,7 +7,7 @@ import io.freshet.consensus.client.GoOnWithout;
 import io.freshet.core.ClusterVersion;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
-import io.freshet.source.wire.ProbeProtocol.LossAccepted;
+import io.freshet.source.LostCommits.LossAccepted;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;

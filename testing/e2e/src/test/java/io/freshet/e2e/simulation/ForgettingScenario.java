@@ -11,8 +11,8 @@ import io.freshet.runtime.config.Role;
 import io.freshet.sim.SimDisk;
 import io.freshet.sim.SimNode;
 import io.freshet.sim.Simulation;
-import io.freshet.source.client.LossAcceptance;
-import io.freshet.source.wire.ProbeProtocol.LossAccepted;
+import io.freshet.source.LostCommits;
+import io.freshet.source.LostCommits.LossAccepted;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -55,7 +55,7 @@ abstract class ForgettingScenario {
     LossAccepted acceptLoss() {
         Env operator = sim.tool("operator-" + sim.elapsed().toNanos());
         return sim.<Optional<LossAccepted>>await(
-                        done -> operator.execute(() -> LossAcceptance.send(operator, "a", done)))
+                        done -> operator.execute(() -> LostCommits.accept(operator, "a", done)))
                 .orElseThrow();
     }
 

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.SimDisk;
 import io.freshet.sim.SimNode;
-import io.freshet.source.wire.ProbeProtocol.LossAccepted;
+import io.freshet.source.LostCommits.LossAccepted;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
