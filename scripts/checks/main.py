@@ -1,7 +1,8 @@
-"""Builds once, and runs the Java linters, the tests and the losses of power side by side. `./check` starts this."""
+"""Builds once, and runs the Java linters, the tests and the losses of power side by side, and then some fixed bugs. `./check` starts this."""
 
 import argparse
 import contextlib
+import itertools
 import os
 import shutil
 import subprocess
@@ -27,6 +28,8 @@ SHARE_OF_TESTS, SECONDS_TO_START, SECONDS_TO_START_A_CLUSTER = 0.6, 1, 5
 MOST_CHANGED_SCRIPTS = 6
 # Before it starts many workers, the launcher makes the archive of classes that lets every node start sooner.
 SHARE_CLASSES = [ROOT / "freshet", "up", "--workers", "10", "--help"]
+# Many of these scripts have limits on the clock, so they run last, with the machine to themselves. They may have to fetch programs.
+SLICE = Job("fixed-bugs", WHOLE_POOL, 0, ["testing/bugs/run", "--slice"], isolated=False)
 SELF_TEST = Job("runner", MODULE, 20, [sys.executable, "-B", "scripts/checks/self_test.py"])
 
 
@@ -35,7 +38,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument(
         "names", nargs="*", help="only these tests: HttpTest, 'HttpTest#method', 'Postgres*', e2e.client"
     )
-    parser.add_argument("--quick", action="store_true", help="leave out long classes, most seeds and losses of power")
+    parser.add_argument("--quick", action="store_true", help="leave out long classes, most seeds and bug scripts")
     parser.add_argument(
         "--changed",
         nargs="?",
@@ -142,11 +145,9 @@ def jobs_for(change: Change, report: Report) -> list[Job]:
     return others
 
 
-def other_jobs(quick: bool, seconds: dict[str, int], report: Report) -> list[Job]:
+def other_jobs(with_bugs: bool, seconds: dict[str, int]) -> list[Job]:
     others = [lint(set(project.modules())), SELF_TEST]
-    if quick or os.environ.get("FRESHET_CHECK_BUGS") == "no":
-        report.left_out.append("as asked, the losses of power: testing/bugs/run --check")
-    else:
+    if with_bugs:
         # The scripts name their ports, and reserve none.
         kind = POWER_LOSS if can_own_network() else WHOLE_POOL
         expected = seconds.get("power-loss", 300) if can_own_network() else 0
@@ -174,13 +175,19 @@ def check(asked: argparse.Namespace, report: Report) -> None:
         report.failures.append("the build")
         return
     planned = jobs.test_jobs(classes, seconds, QUICK_SEEDS * bool(asked.quick or change) + properties)
+    afterwards = []
     if change:
         planned += jobs_for(change, report)
         report.passed += 1  # The build and the linters of scripts, which are all that a change of a page needs.
     elif not asked.names:
-        planned += other_jobs(asked.quick, seconds, report)
+        with_bugs = not asked.quick and os.environ.get("FRESHET_CHECK_BUGS") != "no"
+        planned += other_jobs(with_bugs, seconds)
+        if with_bugs:
+            afterwards.append(SLICE)
+        else:
+            report.left_out.append("as asked, the bug scripts: testing/bugs/run --check, and --slice")
     print(f"Running {len(classes)} classes in {len(planned)} jobs on {CORES} cores.")
-    for job, ending in jobs.run(planned):
+    for job, ending in itertools.chain(jobs.run(planned), jobs.run(afterwards)):
         report.add(job, ending, whole_log=len(planned) == 1)
     if asked.record:
         present = {"power-loss", *(each.name for each in project.test_classes())}

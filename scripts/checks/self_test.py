@@ -1,9 +1,11 @@
 """The runner must fail whatever has not passed. These tests give it real JVMs that go wrong in each way."""
 
 import contextlib
+import importlib
 import io
 import os
 import subprocess
+import sys
 import tempfile
 import time
 import unittest
@@ -93,6 +95,28 @@ class ChangesTest(unittest.TestCase):
         chosen = changes.fitting(many | {far: Nearness.DOWNSTREAM, near: Nearness.SAME_PART}, lambda _: 10, 10)
         self.assertIn(near, chosen)
         self.assertNotIn(far, chosen)
+
+
+class RotationTest(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        sys.path.append(str(project.ROOT / "testing/bugs"))
+        cls.rotation = importlib.import_module("rotation")
+        cls.seconds, cls.others = cls.rotation.divide()
+
+    def test_every_script_is_run_or_named(self):
+        named = [*self.seconds, *(script for some in self.others.values() for script in some)]
+        self.assertEqual({*named, *self.rotation.losses_of_power()}, set(self.rotation.scripts()))
+        self.assertFalse(self.seconds.keys() & self.rotation.open_bugs())
+
+    def test_a_slice_follows_from_its_seed_and_keeps_to_its_time(self):
+        chosen = self.rotation.slice_of(self.seconds, "a")
+        self.assertCountEqual(self.rotation.slice_of(dict(reversed(self.seconds.items())), "a"), chosen)
+        self.assertLessEqual(sum(map(self.seconds.get, chosen)), self.rotation.SECONDS_A_SLICE)
+
+    def test_every_script_of_the_rotation_gets_its_turn(self):
+        slices = (self.rotation.slice_of(self.seconds, str(seed)) for seed in range(2000))
+        self.assertEqual({script for chosen in slices for script in chosen}, self.seconds.keys())
 
 
 class RunnerTest(unittest.TestCase):

@@ -1,5 +1,6 @@
 """Runs scripts side by side, and judges their outcomes. `run` starts this, once it has fetched what they need."""
 
+import math
 import os
 import queue
 import shutil
@@ -7,24 +8,29 @@ import signal
 import subprocess
 import sys
 import tempfile
+import textwrap
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-HERE = Path(__file__).resolve().parent
-ROOT = HERE.parents[1]
+import rotation
+from rotation import HERE, ROOT, is_timed, name
+
 FIRST_PORT, PORTS_A_LANE = int(os.environ.get("BUG_PORT", 10000)), 2200
 MOST_LANES = 10  # The next lane's ports would be among those that Linux gives to outgoing connections.
 CORES_A_LANE, MEMORY_A_LANE, DISK_A_LANE = 3, 9 << 30, 5 << 30
 LANES_TO_CHECK = 3  # scripts/checks/kinds.py leaves room for so many.
+LANES_OF_A_SLICE = 6  # That leaves each script five of 32 cores, as a test with a cluster has.
 SECONDS_A_SCRIPT = 900
 OK, BUG, NOT_REACHED = "ok", "BUG", "NOT REACHED"
 # When the shell ends, the kernel ends every other process of these namespaces, and undoes their mounts. It also reaps killed nodes.
 # libfaketime names its shared memory by process id, and exits if it meets another namespace's.
 SHELL = 'mount -t tmpfs tmpfs /dev/shm; "$@"; exit $?'
 NAMESPACES = ["unshare", "--pid", "--ipc", "--mount-proc", "--kill-child", "bash", "-c", SHELL, "-"]
+OWN_NETWORK = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "-"]
+PAGES_OF_OPEN_BUGS = {"README.md": "(testing/bugs/", "docs/known-issues.md": "(../testing/bugs/"}
 
 
 @dataclass(frozen=True)
@@ -32,12 +38,13 @@ class Outcome:
     script: Path
     word: str
     output: str
+    seconds: float = 0
 
 
 class Lanes:
     """Each lane runs one script at a time, on ports of its own."""
 
-    def __init__(self, count: int):
+    def __init__(self, count: int, offline: bool = False):
         self.count = count
         self.ports: queue.SimpleQueue[int] = queue.SimpleQueue()
         for lane in range(count):
@@ -45,6 +52,8 @@ class Lanes:
         self.logs = Path(tempfile.mkdtemp(prefix="freshet-bugs-"))
         self.logs.chmod(0o755)
         self.isolation = NAMESPACES if succeeds(*NAMESPACES, "true") else []
+        if offline and self.isolation and succeeds(*OWN_NETWORK, "true"):
+            self.isolation = OWN_NETWORK + NAMESPACES
         self.interrupted = threading.Event()
         for number in (signal.SIGINT, signal.SIGTERM):
             signal.signal(number, lambda *_: self.interrupted.set())
@@ -86,8 +95,9 @@ class Lanes:
 
         output = log.read_text(errors="replace")
         word, figure = judge(process.returncode, output) if ended_by_itself else (NOT_REACHED, "it was stopped")
-        sys.stdout.write(f"{word} {name(script)} ({time.monotonic() - began:.0f} s): {figure[:200]}\n")
-        return Outcome(script, word, output)
+        seconds = time.monotonic() - began
+        sys.stdout.write(f"{word} {name(script)} ({seconds:.0f} s): {figure[:200]}\n")
+        return Outcome(script, word, output, seconds)
 
     def stop(self, process: subprocess.Popen[bytes]) -> None:
         if not self.isolation:
@@ -111,10 +121,6 @@ def judge(status: int, output: str) -> tuple[str, str]:
     return NOT_REACHED, lines[-1]
 
 
-def name(script: Path) -> str:
-    return f"{script.parent.name}/{script.name}"
-
-
 def succeeds(*command: str) -> bool:
     return bool(shutil.which(command[0])) and subprocess.run(command, capture_output=True).returncode == 0
 
@@ -136,13 +142,13 @@ def announce(heading: str, scripts: list[Path]) -> None:
 
 
 def open_bugs() -> list[Path]:
-    listed = (HERE / "open.txt").read_text().splitlines()
-    still_open = [HERE / line for line in listed if line and not line.startswith("#")]
+    still_open = rotation.open_bugs()
     if missing := [name(script) for script in still_open if not script.is_file()]:
         sys.exit(f"testing/bugs/open.txt names scripts that don't exist: {missing}")
-    readme = (ROOT / "README.md").read_text()
-    if untold := [name(script) for script in still_open if f"(testing/bugs/{name(script)})" not in readme]:
-        sys.exit(f"The README's known issues lack these open bugs: {untold}")
+    pages = {start: (ROOT / page).read_text() for page, start in PAGES_OF_OPEN_BUGS.items()}
+    linked = [script for script in still_open for start, text in pages.items() if f"{start}{name(script)})" in text]
+    if untold := [name(script) for script in still_open if script not in linked]:
+        sys.exit(f"Neither the README nor docs/known-issues.md links to these open bugs: {untold}")
     return still_open
 
 
@@ -153,26 +159,36 @@ def runnable(scripts: list[Path]) -> list[Path]:
     return [script for script in scripts if script not in left_out]
 
 
-def check() -> bool:
-    still_open = open_bugs()
-    power = [*sorted(HERE.glob("holds/*.py"), reverse=True), *sorted(HERE.glob("lost/power-loss-*.py"))]
-    required = [script for script in power if script not in still_open]
-    announce("LEFT OUT, since they are open bugs:", [script for script in power if script in still_open])
-    count = min(LANES_TO_CHECK, lanes_that_fit())
-    if count < LANES_TO_CHECK and "BUG_LANES" not in os.environ:
-        announce("LEFT OUT, since this machine is too small. BUG_LANES=1 testing/bugs/run --check runs them:", required)
+def gate(required: list[Path], most_lanes: int, option: str) -> bool:
+    fit = lanes_that_fit()
+    if fit < LANES_TO_CHECK and "BUG_LANES" not in os.environ:
+        announce(
+            f"LEFT OUT, since this machine is too small. BUG_LANES=1 testing/bugs/run {option} runs them:", required
+        )
         return True
-
-    lanes = Lanes(count)
-    held = lanes.run(runnable(required))
+    held = Lanes(min(fit, most_lanes), offline=True).run(runnable(required))
     failed = [outcome for outcome in held if outcome.word != OK]
     for outcome in failed:
         print(f"\nThe output of {name(outcome.script)}:\n{outcome.output}")
     announce("FAILED:", [outcome.script for outcome in failed])
-    print(
-        f"{len(held) - len(failed)} of {len(held)} are ok. testing/bugs/run --open runs the {len(still_open)} open bugs."
-    )
+    print(f"{len(held) - len(failed)} of {len(held)} are ok.")
     return not failed
+
+
+def check() -> bool:
+    still_open, power = open_bugs(), rotation.losses_of_power()
+    announce("LEFT OUT, since they are open bugs:", [script for script in power if script in still_open])
+    return gate([script for script in power if script not in still_open], LANES_TO_CHECK, "--check")
+
+
+def check_slice() -> bool:
+    (seconds, others), seed = rotation.divide(), rotation.seed()
+    for why, scripts in others.items():
+        print(f"LEFT OUT of the rotation, {len(scripts)} scripts, each because {why}:")
+        print(textwrap.indent(textwrap.fill(" ".join(map(name, scripts)), 1000, break_on_hyphens=False), "  "))
+    chosen = rotation.slice_of(seconds, seed)
+    print(f"BUG_SLICE={seed} testing/bugs/run --slice runs these {len(chosen)} of the {len(seconds)} in the rotation.")
+    return bool(chosen) and gate(chosen, LANES_OF_A_SLICE, "--slice")
 
 
 def show_open_bugs() -> bool:
@@ -197,18 +213,20 @@ def show_open_bugs() -> bool:
     return True
 
 
-def is_timed(script: Path) -> bool:
-    return script.parent.name == "timed"
-
-
 def mounts_a_disk(script: Path) -> bool:
     text = script.read_text()
     return "Disk(" in text or '"mount"' in text
 
 
-def run_by_hand(scripts: list[Path]) -> bool:
+def note_of(outcome: Outcome) -> str:
+    return str(math.ceil(outcome.seconds)) if outcome.word == OK else f"it ended with {outcome.word} when it last ran"
+
+
+def run_by_hand(scripts: list[Path], recording: bool = False) -> bool:
     lanes = Lanes(1 if any(map(is_timed, scripts)) else lanes_that_fit())
     outcomes = lanes.run(scripts)
+    if recording:
+        rotation.record({name(each.script): note_of(each) for each in outcomes})
     if len(outcomes) == 1:
         print(outcomes[0].output, end="")
     good = sum(outcome.word == OK for outcome in outcomes)
@@ -220,6 +238,10 @@ if __name__ == "__main__":
     match sys.argv[1:]:
         case ["--check"]:
             passed = check()
+        case ["--slice"]:
+            passed = check_slice()
+        case ["--record", *words]:
+            passed = run_by_hand([Path(word).resolve() for word in words], recording=True)
         case ["--open"]:
             passed = show_open_bugs()
         case words:
