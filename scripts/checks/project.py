@@ -11,7 +11,8 @@ from xml.etree import ElementTree
 ROOT = Path(__file__).resolve().parents[2]
 TIMES = Path(__file__).with_name("times.txt")
 PACKAGE = "io.freshet."
-MAVEN = ["mvn", "--batch-mode", "--quiet", "--file", str(ROOT / "pom.xml")]
+# Not --quiet, which hides the warnings that fail the linters.
+MAVEN = ["mvn", "--batch-mode", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn", "--file", str(ROOT / "pom.xml")]
 HAS_TESTS = re.compile(r"^\s*@(Test|ParameterizedTest|RepeatedTest|TestFactory|TestTemplate|Property|Example)\b", re.M)
 
 
