@@ -27,8 +27,8 @@ If a table has no key, not even [one that its partitions keep](bugs/new-partitio
 
 ## An election during a server's shutdown
 
-A server that is shutting down takes no new connection. If the capture leader fails then, its successor can't confirm the last commits, and `pg_upgrade` refuses the slot.
-`promise/election-during-a-shutdown-makes-pg-upgrade-fail` shows it. Starting the server and stopping it again mends it.
+A server that is shutting down takes no new connection. If the capture leader dies then, its successor can't confirm the last commits, and `pg_upgrade` refuses the slot.
+Starting the server and stopping it again mends it. A leader that only loses an election was listed here too, wrongly: [it now takes the lead back](bugs/election-during-a-shutdown-makes-pg-upgrade-fail.md).
 
 | Tried | What happened |
 | --- | --- |

@@ -12,7 +12,6 @@ import io.freshet.cli.cluster.Poll;
 import io.freshet.cli.cluster.Ports;
 import io.freshet.cli.status.Logins;
 import io.freshet.runtime.config.ClusterConfig;
-import io.freshet.runtime.config.Role;
 import io.freshet.runtime.real.FileTrees;
 import io.freshet.servers.PostgresPrograms;
 import java.io.IOException;
@@ -23,10 +22,8 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -71,20 +68,6 @@ public final class TestCluster implements AutoCloseable {
             List<?> options =
                     List.of("--sources", String.join(",", sources), "--workers", 2, "--port", port, "--allow-faults");
             return Stream.of(options, JAVA_OPTIONS, List.of(moreOptions)).flatMap(List::stream);
-        });
-    }
-
-    /** A cluster with no built-in source and one node of each role. No load makes it hold an election. */
-    public static TestCluster withoutElections() {
-        return new TestCluster(dir -> {
-            Layout layout = onFreePorts(new Layout(List.of(), 1, 1, 1, Layout.DEFAULT_PORT));
-            Set<Role> roles = EnumSet.noneOf(Role.class);
-            LocalCluster.create(
-                    dir,
-                    Logins.withNewPassword(ClusterConfig.of(layout.nodes().stream()
-                            .filter(node -> roles.add(node.role()))
-                            .toList())));
-            return JAVA_OPTIONS.stream();
         });
     }
 

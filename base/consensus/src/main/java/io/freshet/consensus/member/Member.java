@@ -162,6 +162,11 @@ public final class Member<R> implements ReplicatedGroup<R> {
     }
 
     @Override
+    public void askForLead() {
+        peers.names().forEach(peer -> peers.send(peer, new PeerMessage.Claim()));
+    }
+
+    @Override
     public long term() {
         return lastLedTerm;
     }
@@ -340,6 +345,11 @@ public final class Member<R> implements ReplicatedGroup<R> {
                 }
                 case PeerMessage.Checkup _ -> sickLeave.answerCheckup(status(0).ready() && diskRoom.hasRoomHere());
                 case PeerMessage.Condition condition -> sickLeave.onCondition(member, condition);
+                case PeerMessage.Claim _ -> {
+                    if (leadership != null && !leadership.handover.isUnderWay()) {
+                        leadership.handover.begin(List.of(member));
+                    }
+                }
                 case PeerMessage.Survey survey -> rejoin.answer(member, survey);
                 case PeerMessage.Report report -> {
                     rejoin.onReport(member, report);

@@ -5,6 +5,7 @@ import io.freshet.consensus.raft.RaftMessage;
 import io.freshet.consensus.storage.LogPosition;
 import io.freshet.consensus.storage.Origin;
 import io.freshet.consensus.storage.Reigns;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.runtime.health.Health;
 import java.util.Map;
@@ -75,4 +76,9 @@ sealed interface PeerMessage {
     /** The sender's loop is in a long turn, and computing. See {@link BusySignal}. */
     @Tag(11)
     record Busy() implements PeerMessage {}
+
+    /** The sender has something that only a leader can log, and asks for the lead. */
+    @Since(7)
+    @Tag(12)
+    record Claim() implements PeerMessage {}
 }

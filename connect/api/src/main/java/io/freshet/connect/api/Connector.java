@@ -63,6 +63,14 @@ public interface Connector {
             answer.accept(null);
         }
 
+        /**
+         * Asks whether the upstream is shutting down, and waits for this link's stream to confirm its last commits. No other node can
+         * then open one. Any thread may call back.
+         */
+        default void checkAwaited(Consumer<Boolean> answer) {
+            answer.accept(false);
+        }
+
         /** What has lately been seen of the servers. */
         SourceStatus.Servers servers();
 

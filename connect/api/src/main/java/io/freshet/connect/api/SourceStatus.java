@@ -1,5 +1,7 @@
 package io.freshet.connect.api;
 
+import io.freshet.core.ClusterVersion;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.ServerUrl;
 import java.util.List;
@@ -27,8 +29,11 @@ public record SourceStatus(
         long snapshotRows,
         int snapshotPercent,
         List<String> leftOut) {
-    public static final SourceStatus STARTING =
-            new SourceStatus(State.WAITING, "capture is starting", null, null, 0, 0, 0, 0, List.of());
+    /** What a leader says until it has looked at the servers. */
+    public static SourceStatus starting() {
+        State state = ClusterVersion.spoken() >= 7 ? State.STARTING : State.WAITING;
+        return new SourceStatus(state, "capture is starting", null, null, 0, 0, 0, 0, List.of());
+    }
 
     /** The part of it that a connector knows. */
     public record Servers(
@@ -52,10 +57,14 @@ public record SourceStatus(
         STREAMING,
         /** It will not go on until an operator acts. */
         @Tag(4)
-        STOPPED;
+        STOPPED,
+        /** A new leader has yet to find out which of those it is. Users see it as waiting. */
+        @Since(7)
+        @Tag(5)
+        STARTING;
 
         public String label() {
-            return name().toLowerCase(Locale.ROOT);
+            return (this == STARTING ? WAITING : this).name().toLowerCase(Locale.ROOT);
         }
     }
 

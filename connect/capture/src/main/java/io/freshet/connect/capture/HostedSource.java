@@ -83,7 +83,7 @@ final class HostedSource {
     /** @param stopped runs on some loop, once nothing is served under the source's name */
     void stop(Runnable stopped) {
         voterLoop.execute(() -> {
-            Check.notNull(voter, "the voter").onLeadershipLost();
+            Check.notNull(voter, "the voter").stopFeeding();
             voterLoop.close();
         });
         SourceEnv loop = replicaLoop;

@@ -17,11 +17,13 @@ import io.freshet.postgres.decode.Streaming;
 import io.freshet.postgres.probe.PrimaryReadings;
 import io.freshet.postgres.server.Hold;
 import io.freshet.postgres.server.LeaderMark;
+import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.disk.Disk;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 /** Watches a source's servers and keeps their slots, for one leadership. */
 public final class PostgresLink implements Connector.Link {
     private static final Duration LATELY = Duration.ofSeconds(2);
+    private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(5);
 
     /** Where an earlier release kept transactions that had not ended. */
     private static final String EARLIER_SPOOLS = "spool";
@@ -101,6 +104,22 @@ public final class PostgresLink implements Connector.Link {
     @Override
     public void checkHistory(Consumer<@Nullable ReusedPositions> answer) {
         checks.add(answer);
+    }
+
+    @Override
+    public void checkAwaited(Consumer<Boolean> answer) {
+        ServerUrl server = bench.activity().streamingFrom();
+        if (server == null) {
+            answer.accept(false);
+            return;
+        }
+        threadFor("awaited").start(() -> {
+            try (Session _ = watching.open(server, LOGIN_TIMEOUT)) {
+                answer.accept(false);
+            } catch (SQLException e) {
+                answer.accept(watching.isShuttingDown(server, e));
+            }
+        });
     }
 
     @Override

@@ -108,6 +108,11 @@ public final class Database implements MapOwner {
         return staged.get(tableId);
     }
 
+    /** Whether a big transaction is on its way. */
+    public boolean hasStaged() {
+        return firstPiece != 0 || !staged.isEmpty();
+    }
+
     /** Notes that the big transaction on its way keeps a row as it is. Other copies of the log need not know. */
     public void stageUnchanged(long tableId, Slice key, Slice row) {
         staged.computeIfAbsent(tableId, _ -> new Overlay(false)).write(key, true, row);

@@ -1,6 +1,7 @@
 package io.freshet.gateway.system;
 
 import io.freshet.connect.api.SourceStatus;
+import io.freshet.connect.capture.log.CaptureClient;
 import io.freshet.core.Frontier;
 import io.freshet.expr.SqlType;
 import io.freshet.gateway.async.Futures;
@@ -9,6 +10,7 @@ import io.freshet.gateway.cluster.Cluster;
 import io.freshet.plan.SourceDef;
 import io.freshet.source.SourceProbe;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -54,29 +56,39 @@ record SourceRow(
             .build();
 
     private static CompletableFuture<List<SourceRow>> fetch(Caller caller, Job job) {
-        Cluster cluster = caller.cluster();
         return Futures.all(caller.user().sources(caller.catalog()).stream()
-                .map(name -> cluster.summary(job, name).thenApply(summary -> {
-                    Frontier seen = cluster.controller().heads();
-                    Long head = summary.map(SourceProbe.Summary::head)
-                            .orElse(seen.has(name) ? Long.valueOf(seen.position(name)) : null);
-                    SourceDef followed = caller.catalog().followed(name).orElse(null);
-                    SourceStatus status =
-                            followed == null ? null : cluster.capture(followed).status();
-                    boolean answers = followed == null
-                            || (status != null
-                                    && status.primary() != null
-                                    && status.primary().answers());
-                    return new SourceRow(
-                            name,
-                            head,
-                            summary.isPresent() && answers,
-                            followed,
-                            status,
-                            followed == null ? null : waitingFor(caller, status),
-                            caller.user().isSuperuser(caller.catalog()));
-                }))
+                .map(name -> fetch(caller, job, name))
                 .toList());
+    }
+
+    private static CompletableFuture<SourceRow> fetch(Caller caller, Job job, String name) {
+        Cluster cluster = caller.cluster();
+        SourceDef followed = caller.catalog().followed(name).orElse(null);
+        CompletableFuture<Optional<SourceStatus>> known = job.newWait();
+        if (followed == null) {
+            known.complete(Optional.empty());
+        } else {
+            CaptureClient capture = cluster.capture(followed);
+            capture.afterElection(() -> known.complete(Optional.ofNullable(capture.status())));
+        }
+        return known.thenCompose(word -> cluster.summary(job, name).thenApply(summary -> {
+            Frontier seen = cluster.controller().heads();
+            Long head = summary.map(SourceProbe.Summary::head)
+                    .orElse(seen.has(name) ? Long.valueOf(seen.position(name)) : null);
+            SourceStatus status = word.orElse(null);
+            boolean answers = followed == null
+                    || (status != null
+                            && status.primary() != null
+                            && status.primary().answers());
+            return new SourceRow(
+                    name,
+                    head,
+                    summary.isPresent() && answers,
+                    followed,
+                    status,
+                    followed == null ? null : waitingFor(caller, status),
+                    caller.user().isSuperuser(caller.catalog()));
+        }));
     }
 
     private static @Nullable String waitingFor(Caller caller, @Nullable SourceStatus status) {

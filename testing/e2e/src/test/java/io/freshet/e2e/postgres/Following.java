@@ -2,7 +2,6 @@ package io.freshet.e2e.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.connect.api.SourceStatus;
 import io.freshet.e2e.TestCluster;
 import io.freshet.servers.Locales;
 import io.freshet.servers.PostgresCluster;
@@ -39,7 +38,6 @@ final class Following implements AutoCloseable {
     PostgresServer primary;
 
     private Supplier<TestCluster> follower = Following::freshet;
-    private long seenChanges;
 
     Following(String name, PostgresCluster servers) {
         this.name = name;
@@ -179,28 +177,9 @@ final class Following implements AutoCloseable {
         assertThat(read("SELECT * FROM " + view)).isEqualTo(query(primary, query.replace("$", "public")));
     }
 
-    /**
-     * A column of this source's row in {@code freshet.sources}, as it is first read. But a busy machine may elect another leader at any
-     * time. So if there is no word from a leader that has started, and there was an election since the last call, its first word counts.
-     */
+    /** A column of this source's row in {@code freshet.sources}. */
     String status(String column) {
-        String columns = "slot_bytes IS NOT NULL AND waiting_for IS DISTINCT FROM '%s', %s"
-                .formatted(SourceStatus.STARTING.trouble(), column);
-        long changes = changesOfLeader();
-        List<String> said = new ArrayList<>(List.of(readStatus(columns)));
-        if (said.getFirst().startsWith("f|")) {
-            TestCluster.await(
-                    name + " has a status",
-                    () -> said.add(readStatus(columns)) && said.getLast().startsWith("t|"));
-            changes = changesOfLeader();
-        }
-        String status = changes > seenChanges ? said.getLast() : said.getFirst();
-        seenChanges = changes;
-        return status.substring("t|".length());
-    }
-
-    private String readStatus(String columns) {
-        return run(follower.get(), "SELECT " + columns + " FROM freshet.sources WHERE name = '" + name + "'")
+        return run(follower.get(), "SELECT " + column + " FROM freshet.sources WHERE name = '" + name + "'")
                 .getFirst();
     }
 
@@ -212,10 +191,13 @@ final class Following implements AutoCloseable {
                 .count();
     }
 
+    /** Waits until a leader of the capture nodes says so. Without one, {@code slot_bytes} is NULL. */
     void awaitStatus(String column, String words) {
+        String query =
+                "SELECT %s FROM freshet.sources WHERE name = '%s' AND slot_bytes IS NOT NULL".formatted(column, name);
         TestCluster.await(
                 name + " has " + words + " as its " + column,
-                () -> readStatus(column).contains(words));
+                () -> run(follower.get(), query).stream().anyMatch(said -> said.contains(words)));
     }
 
     /** How many snapshots of this source have been started, by the capture nodes' logs. One whose leader is replaced before its stream begins is started again. */
@@ -242,12 +224,17 @@ final class Following implements AutoCloseable {
 
     /** The capture node that decodes this source. */
     String leader() {
-        return lastElected("capture-./" + name + "-voter");
+        return lastElected(follower.get(), "capture-./" + name + "-voter");
     }
 
     /** The node on whose thread of this name an election was last won, by the logs. */
     static String lastElected(String thread) {
-        String line = logs().filter(each -> each.matches(".* \\[" + thread + ".*Elected leader.*"))
+        return lastElected(freshet(), thread);
+    }
+
+    private static String lastElected(TestCluster cluster, String thread) {
+        String line = logs(cluster)
+                .filter(each -> each.matches(".* \\[" + thread + ".*Elected leader.*"))
                 .max(Comparator.naturalOrder())
                 .orElseThrow();
         return line.substring(line.indexOf('[') + 1, line.indexOf('/'));

@@ -43,8 +43,8 @@ final class Opening {
 
     private void observe(Observation observation) {
         switch (observation) {
-            case Observation.Opened opened -> startPump(opened.mended());
-            case Observation.Lost(String reason) -> restart(reason);
+            case Observation.Opened opened -> attempt.owner.onOpened(() -> startPump(opened.mended()));
+            case Observation.Lost(String reason) -> attempt.owner.onOpened(() -> restart(reason));
             case Observation.Restarted(long position, Origin origin) -> beginSnapshot(position, origin);
             case Observation.Batch batch -> Check.notNull(pump, "the pump").onBatch(batch);
             case Observation.Answer answer -> Check.notNull(pump, "the pump").onAnswer(answer);

@@ -16,7 +16,10 @@ record Progress(
         SourceStatus.State state,
         @Nullable String activity,
         @Nullable Copier copier) {
-    static final Progress STARTING = stalled(Stall.waiting("capture is starting"));
+    static Progress starting() {
+        SourceStatus starting = SourceStatus.starting();
+        return new Progress(starting.state(), starting.trouble(), null);
+    }
 
     static Progress stalled(Stall stall) {
         return new Progress(

@@ -48,10 +48,16 @@ public final class SourceFollower implements Feeder {
     private final Timer reporter;
     private final Relapses relapses;
     private volatile Standing standing;
-    private Progress progress = Progress.STARTING;
+    private Progress progress = Progress.starting();
     private Duration pause = FIRST_RETRY;
     private Try current;
     private boolean checkedAge;
+
+    /**
+     * Whether the log has part of an earlier leader's transaction. That stays until a server is reached, since one that is shutting
+     * down can send the rest only to that leader.
+     */
+    private boolean hasLeftovers;
 
     /**
      * Starts.
@@ -76,6 +82,7 @@ public final class SourceFollower implements Feeder {
         this.link = connector.link(env, source, new Host());
         this.meters = new SourceMeters(env.metrics(), source);
         this.reporter = env.every(REPORT_PERIOD, this::report);
+        this.hasLeftovers = intake.isInTransaction();
         this.current = newTry();
         begin();
     }
@@ -88,6 +95,11 @@ public final class SourceFollower implements Feeder {
     @Override
     public void checkHistory(Consumer<@Nullable ReusedPositions> answer) {
         link.checkHistory(reused -> env.execute(() -> answer.accept(reused)));
+    }
+
+    @Override
+    public void checkAwaited(Consumer<Boolean> answer) {
+        link.checkAwaited(awaited -> env.execute(() -> answer.accept(awaited)));
     }
 
     @Override
@@ -123,6 +135,15 @@ public final class SourceFollower implements Feeder {
             }
 
             @Override
+            public void onOpened(Runnable next) {
+                if (hasLeftovers) {
+                    hasLeftovers = false;
+                    discard();
+                }
+                current.whenApplied(next);
+            }
+
+            @Override
             public void onEnded(Stall stall) {
                 recover(stall);
             }
@@ -130,8 +151,9 @@ public final class SourceFollower implements Feeder {
     }
 
     private void begin() {
-        current.append(new Command.Discard());
+        discard();
         current.whenApplied(() -> {
+            standing = intake.standing();
             Origin origin = standing.origin();
             if (checkedAge || origin == null) {
                 connect();
@@ -147,6 +169,12 @@ public final class SourceFollower implements Feeder {
         });
     }
 
+    private void discard() {
+        if (!hasLeftovers) {
+            current.append(new Command.Discard());
+        }
+    }
+
     private void connect() {
         checkedAge = true;
         relapses.onTry(standing.head());
@@ -158,15 +186,17 @@ public final class SourceFollower implements Feeder {
 
     private void recover(Stall stall) {
         current = newTry();
+        hasLeftovers &= stall.kind() == Stall.Kind.WAITING;
         if (stall.kind() == Stall.Kind.INVALID) {
             current.append(new Command.Invalidate(stall.reason()));
         } else if (stall.kind() == Stall.Kind.STOPPED_FOR_GOOD && hasShownNothing()) {
             current.append(new Command.Abandon());
         } else if (stall.kind() != Stall.Kind.MOVING_ON) {
-            current.append(
-                    stall.kind() == Stall.Kind.STOPPED_FOR_GOOD
-                            ? new Command.Stop(stall.reason())
-                            : new Command.Discard());
+            if (stall.kind() == Stall.Kind.STOPPED_FOR_GOOD) {
+                current.append(new Command.Stop(stall.reason()));
+            } else {
+                discard();
+            }
             current.whenApplied(() -> rest(stall));
             return;
         }

@@ -14,7 +14,7 @@ final class SourceMeters implements AutoCloseable {
     private final MeterRegistry registry;
     private final SourceDef source;
     private final List<Meter> meters = new ArrayList<>();
-    private volatile SourceStatus status = SourceStatus.STARTING;
+    private volatile SourceStatus status = SourceStatus.starting();
     private volatile long head;
 
     SourceMeters(MeterRegistry registry, SourceDef source) {

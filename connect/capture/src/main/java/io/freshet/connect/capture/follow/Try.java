@@ -28,6 +28,9 @@ final class Try {
 
         void beforeVerdicts();
 
+        /** A server has been reached. Goes on once the log has no part of a transaction. */
+        void onOpened(Runnable next);
+
         void onEnded(Stall stall);
     }
 

@@ -32,6 +32,9 @@ public final class CaptureClient implements CaptureLog {
     private static final Duration LAGGING_INTERVAL = Duration.ofMillis(250);
     private static final Duration ASK_AGAIN = Duration.ofMillis(250);
 
+    private static final Duration ELECTION_POLL = Duration.ofMillis(20);
+    private static final Duration ELECTION_PATIENCE = Duration.ofSeconds(10);
+
     private final Env env;
 
     private final LeaderLink<CaptureProtocol.Request, CaptureProtocol.Reply> link;
@@ -48,6 +51,9 @@ public final class CaptureClient implements CaptureLog {
     private long judgedAtNanos;
     private long nextId;
 
+    /** When it was first found that no leader knows the source's state, if that is still so. */
+    private @Nullable Long unknownSinceNanos;
+
     public CaptureClient(Env env, SourceDef source) {
         this.env = env;
         this.link = CaptureProtocol.connect(env, source, new Session());
@@ -61,6 +67,23 @@ public final class CaptureClient implements CaptureLog {
     @Override
     public @Nullable SourceStatus status() {
         return link.isResponsive() ? status : null;
+    }
+
+    /** Runs the task once {@link #status} is that of a leader that has looked at the servers, or the lack of one is no mere election. */
+    public void afterElection(Runnable task) {
+        SourceStatus now = status();
+        if (now != null && now.state() != SourceStatus.State.STARTING) {
+            unknownSinceNanos = null;
+            task.run();
+            return;
+        }
+        long since = unknownSinceNanos == null ? env.nanoTime() : unknownSinceNanos;
+        unknownSinceNanos = since;
+        if (env.nanoTime() - since < ELECTION_PATIENCE.toNanos()) {
+            env.schedule(ELECTION_POLL, () -> afterElection(task));
+        } else {
+            task.run();
+        }
     }
 
     /** Completes the future once {@link #surelyPast} holds for every commit so far. That takes a leader, however long it is in coming. */
@@ -148,6 +171,9 @@ public final class CaptureClient implements CaptureLog {
             switch (reply) {
                 case CaptureProtocol.Reported reported -> {
                     status = reported.status();
+                    if (status.state() != SourceStatus.State.STARTING) {
+                        unknownSinceNanos = null;
+                    }
                     onStatus.run();
                 }
                 case CaptureProtocol.HistoryChecked checked -> {

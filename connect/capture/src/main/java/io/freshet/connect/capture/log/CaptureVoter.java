@@ -52,17 +52,28 @@ public final class CaptureVoter implements StateMachine<Boolean> {
     /** Replaces the feeder, now and in later leaderships. */
     public void feedFrom(Function<Intake, Feeder> others) {
         feeders = others;
-        if (intake != null) {
+        if (intake != null && intake.isLeading()) {
             intake.feedFrom(others);
+        } else {
+            stopFeeding();
+        }
+    }
+
+    /** Stops the feeder, even one that waits for the lead to come back. */
+    public void stopFeeding() {
+        if (intake != null) {
+            intake.stop();
+            intake = null;
         }
     }
 
     @Override
     public Boolean apply(byte[] encoded) {
         Command command = Command.CODEC.decode(encoded);
+        Intake owner = intake != null && intake.owns(command, encoded) ? intake : null;
         LogEntry entry = tables.apply(command, encoded);
-        if (intake != null) {
-            intake.onApplied(command, entry);
+        if (owner != null) {
+            owner.onApplied(command, entry);
         }
         return true;
     }
@@ -85,20 +96,22 @@ public final class CaptureVoter implements StateMachine<Boolean> {
 
     @Override
     public Restore restore() {
+        stopFeeding();
         return tables.restore();
     }
 
     @Override
     public void onLeadershipGained(long term) {
-        intake = new Intake(env, group, tables);
-        intake.feedFrom(feeders);
+        if (intake == null || !intake.resume()) {
+            intake = new Intake(env, group, tables);
+            intake.feedFrom(feeders);
+        }
     }
 
     @Override
     public void onLeadershipLost() {
         if (intake != null) {
-            intake.stop();
-            intake = null;
+            intake.onDeposed();
         }
     }
 

@@ -114,6 +114,11 @@ final class CapturedTables {
                 resolver.head(), lastCommit, origin, invalid, resolver.widestRows(), misfitTable, cursor, stop);
     }
 
+    /** Whether a {@link Command.Discard} would change anything. */
+    boolean isInTransaction() {
+        return resolver.spoiled() != null || database.hasStaged();
+    }
+
     boolean isCopying() {
         return !copies.isEmpty();
     }

@@ -14,6 +14,9 @@ public interface Feeder {
     /** As {@link Connector.Link#checkHistory}, but it answers on the loop. */
     void checkHistory(Consumer<@Nullable ReusedPositions> answer);
 
+    /** As {@link Connector.Link#checkAwaited}, but it answers on the loop. */
+    void checkAwaited(Consumer<Boolean> answer);
+
     /** The leadership has ended. */
     void stop();
 }

@@ -4,9 +4,11 @@ import io.freshet.connect.api.SourceStatus;
 import io.freshet.connect.api.Standing;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.core.Check;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.Timer;
 import io.freshet.runtime.net.Link;
 import io.freshet.source.SourceProbe;
 import io.freshet.source.log.LogEntry;
@@ -15,8 +17,10 @@ import io.freshet.source.state.Overlay;
 import io.freshet.source.state.Table;
 import io.freshet.source.voter.Feeds;
 import io.freshet.source.wire.FeedProtocol;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,44 +31,61 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One leadership of a source's log: it takes the feeder's commands, feeds the replicas and answers probes. */
+/**
+ * One leadership of a source's log: it takes the feeder's commands, feeds the replicas and answers probes.
+ *
+ * <p>A server that is shutting down waits for the stream that it has, and starts no other. So a leader that is deposed just then keeps
+ * its feeder, and asks for the lead back. To the feeder that is a slow commit, for as long as no other leader changes the tables.
+ */
 public final class Intake {
+    private static final Duration BETWEEN_CLAIMS = Duration.ofMillis(100);
+
+    /** The server's shutdown waits no longer than this for a lead that doesn't come back. */
+    private static final Duration CLAIM_PATIENCE = Duration.ofSeconds(20);
+
+    private final Env env;
     private final ReplicatedGroup<Boolean> group;
     private final CapturedTables tables;
-    private final Feeds feeds;
     private final Verdicts verdicts;
     private final Set<Link<CaptureProtocol.Reply>> clients = new LinkedHashSet<>();
     /** What is to be done once the commands proposed so far have been applied, by their count. */
     private final Deque<Map.Entry<Long, Runnable>> afterApplying = new ArrayDeque<>();
 
+    private final Deque<byte[]> unapplied = new ArrayDeque<>();
+
     private @Nullable Feeder feeder;
-    private SourceStatus status = SourceStatus.STARTING;
-    private long proposed;
+    private Feeds feeds;
+    private SourceStatus status = SourceStatus.starting();
     private long applied;
     private boolean stopped;
 
+    /** Ends the wait for the lead. It is null unless this leader is deposed. */
+    private @Nullable Timer givingUp;
+
     Intake(Env env, ReplicatedGroup<Boolean> group, CapturedTables tables) {
+        this.env = env;
         this.group = group;
         this.tables = tables;
-        this.feeds = new Feeds(
-                env, group, tables.window(), sequence -> append(Command.CODEC.encode(new Command.Delivered(sequence))));
+        this.feeds = newFeeds();
         this.verdicts = new Verdicts(tables.standing());
     }
 
-    /** Proposes an encoded {@link Command}. Commands are applied in order, for as long as the leadership lasts. */
+    /** Proposes an encoded {@link Command}. Commands are applied in order, until the feeder is stopped. */
     public void append(byte[] command) {
         if (!stopped) {
-            proposed++;
-            group.propose(command, _ -> {});
+            unapplied.add(command);
+            if (givingUp == null) {
+                group.propose(command, _ -> {});
+            }
         }
     }
 
-    /** Runs the task when all that has been appended is committed and applied; never, if the lead is lost first. */
+    /** Runs the task when all that has been appended is committed and applied; never, if the feeder is stopped first. */
     public void whenApplied(Runnable task) {
-        if (applied == proposed && !stopped) {
+        if (unapplied.isEmpty() && !stopped) {
             task.run();
         } else {
-            afterApplying.add(Map.entry(proposed, task));
+            afterApplying.add(Map.entry(applied + unapplied.size(), task));
         }
     }
 
@@ -105,6 +126,11 @@ public final class Intake {
 
     public Standing standing() {
         return tables.standing();
+    }
+
+    /** Whether the log has part of a big transaction. */
+    public boolean isInTransaction() {
+        return tables.isInTransaction();
     }
 
     /** The tables that the log has defined, also those that are no longer published. */
@@ -177,10 +203,22 @@ public final class Intake {
         feeder = feeders.apply(this);
     }
 
+    /** Says whether a command that is about to be applied is the feeder's. Another leader's stops it, unless it changes no table. */
+    boolean owns(Command command, byte[] encoded) {
+        if (!stopped && (givingUp == null || Arrays.equals(encoded, unapplied.peek()))) {
+            return true;
+        }
+        if (!(command instanceof Command.Delivered || (command instanceof Command.Discard && !isInTransaction()))) {
+            stop();
+        }
+        return false;
+    }
+
     void onApplied(Command command, @Nullable LogEntry entry) {
+        unapplied.remove();
         applied++;
         verdicts.onApplied(command, tables.standing());
-        if (entry != null) {
+        if (entry != null && givingUp == null) {
             feeds.sendNow();
         }
         while (!afterApplying.isEmpty() && afterApplying.getFirst().getKey() <= applied) {
@@ -216,10 +254,68 @@ public final class Intake {
         };
     }
 
-    void stop() {
-        stopped = true;
+    void onDeposed() {
+        if (ClusterVersion.spoken() < 7) {
+            stop();
+            return;
+        }
         feeds.stop();
+        givingUp = env.schedule(CLAIM_PATIENCE, this::stop);
+        claim(givingUp);
+    }
+
+    /** Goes on in a new term, unless it has stopped. The log has all that it will ever have of the earlier terms' commands. */
+    boolean resume() {
+        if (stopped) {
+            return false;
+        }
+        Check.notNull(givingUp, "the wait for the lead").cancel();
+        givingUp = null;
+        feeds = newFeeds();
+        unapplied.forEach(command -> group.propose(command, _ -> {}));
+        return true;
+    }
+
+    boolean isLeading() {
+        return !stopped && givingUp == null;
+    }
+
+    void stop() {
+        if (stopped) {
+            return;
+        }
+        stopped = true;
+        unapplied.clear();
+        afterApplying.clear();
+        if (givingUp == null) {
+            feeds.stop();
+        } else {
+            givingUp.cancel();
+        }
         Check.notNull(feeder, "the feeder").stop();
+    }
+
+    /** @param wait tells this deposition from a later one */
+    private void claim(Timer wait) {
+        if (stopped || !wait.equals(givingUp)) {
+            return;
+        }
+        Check.notNull(feeder, "the feeder").checkAwaited(awaited -> {
+            if (stopped || !wait.equals(givingUp)) {
+                return;
+            }
+            if (awaited) {
+                group.askForLead();
+                env.schedule(BETWEEN_CLAIMS, () -> claim(wait));
+            } else {
+                stop();
+            }
+        });
+    }
+
+    private Feeds newFeeds() {
+        return new Feeds(
+                env, group, tables.window(), sequence -> append(Command.CODEC.encode(new Command.Delivered(sequence))));
     }
 
     private void judge() {

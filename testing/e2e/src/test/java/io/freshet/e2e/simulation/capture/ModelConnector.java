@@ -86,6 +86,12 @@ record ModelConnector(Function<SourceDef, ModelCluster> clusters, Flaw flaw, Sup
             return new PrimaryReadings(readings);
         }
 
+        /** No model shuts down, but a deposed leader must be safe to go on with whatever it is told. */
+        @Override
+        public void checkAwaited(Consumer<Boolean> answer) {
+            answer.accept(env.random().nextInt(10) > 0);
+        }
+
         @Override
         public SourceStatus.Servers servers() {
             ServerUrl server = new ServerUrl("model", sighted.number(), "", "", "", Map.of());

@@ -184,6 +184,12 @@ abstract class NumberedModel implements SimulatedConnector {
                     : find(pair, log);
         }
 
+        /** So that a deposed leader often goes on with its numbering. */
+        @Override
+        public void checkAwaited(Consumer<Boolean> answer) {
+            answer.accept(env.random().nextBoolean());
+        }
+
         @Override
         public SourceStatus.Servers servers() {
             return new SourceStatus.Servers(null, kind(), 0, 0, List.of());
