@@ -164,6 +164,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [What an hour of faults finds](hour-of-faults.md)
 - [PostgreSQL's regression queries](regression-suite.md)
 - [A quick, steady check](quick-check.md)
+- [Checking a change, and a slice of the fixed bugs](rotating-bug-scripts.md)
 - [Tests that failed by chance](tests-that-failed-by-chance.md)
 
 ## Comparisons

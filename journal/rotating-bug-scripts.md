@@ -25,7 +25,7 @@ It runs after all the tests, since many scripts have limits on the clock. Its si
 
 ## The survey
 
-The scripts were run once each, three or four at a time on six cores of a machine at a load of 100 to 300. So their recorded seconds are on the high side. Time ran out before the end,
+283 scripts were run once each, most at `025f3008`, three or four at a time on six cores of a machine at a load of 100 to 300. So their recorded seconds are on the high side. Time ran out before the end,
 and those that were not reached are outside the rotation until they are recorded.
 
 | Not ok | Why |
