@@ -29,12 +29,12 @@ db.execute("CREATE MATERIALIZED VIEW v AS SELECT sum(n) FROM s.a UNION ALL SELEC
 assert until(lambda: attempt(db, "TABLE v") == [(50000,), (50000,)], 60)
 first_frontier = attempt(db, "SHOW freshet.frontier")[0][0]
 cluster.freshet("backup", "--to", str(SCRATCH / "backup-6"))
-wrong, steps = [], 0
+wrong, steps, over = [], 0, threading.Event()
 
 
 def transfer():
     writer = server.connect()
-    while True:
+    while not over.is_set():
         a, b = random.sample(range(1, 5001), 2)
         writer.execute(f"UPDATE a SET n = n + CASE id WHEN {a} THEN 1 ELSE -1 END WHERE id IN ({a}, {b})")
         time.sleep(0.05)
@@ -75,5 +75,6 @@ for version in (6, 7):
     restored = Restored("--from", backup, name=f"restored-{version}", port=PORT + 100, memory_mb=5000)
     check(f"restored from version {version}", restored)
     restored.down()
+over.set()
 snapshots = logs.count("Taking a snapshot of source")
 verdict(not wrong and snapshots == 2, f"{snapshots} snapshots, and these wrong answers: {wrong}")

@@ -77,6 +77,12 @@ public final class WalFiles {
     private ByteBuffer unread = ByteBuffer.allocate(0);
     private long reached;
 
+    /** The first bytes of the page that is being read, which are zero only in a blank one. */
+    private int magic;
+
+    /** Where the file ends that has had a blank page, or 0. */
+    private long blankUntil;
+
     /**
      * Each question must start where the last one ended, or later.
      *
@@ -91,7 +97,7 @@ public final class WalFiles {
     public Finding find(Mark commit) throws SQLException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try {
-            read(commit.start(), position -> position < commit.end(), (_, next) -> bytes.write(next));
+            readAsEvidence(commit.start(), commit.end(), (_, next) -> bytes.write(next));
         } catch (SQLException e) {
             if (Sessions.isOutage(e)) {
                 throw e;
@@ -124,10 +130,7 @@ public final class WalFiles {
     /** A digest of the last stretch of the log before a record's end. It fails if that part of the log is gone. */
     public long digestBefore(long end) throws SQLException {
         CRC32C digest = new CRC32C();
-        read(
-                WalPages.of(session).startOfStretchBefore(end),
-                position -> position < end,
-                (_, next) -> digest.update(next));
+        readAsEvidence(WalPages.of(session).startOfStretchBefore(end), end, (_, next) -> digest.update(next));
         return digest.getValue();
     }
 
@@ -207,13 +210,33 @@ public final class WalFiles {
         return length < LONGEST_RECORD ? length : 0;
     }
 
+    /**
+     * Reads a stretch by which a history is known, as the first question. PostgreSQL leaves pages blank only at a file's end, after a
+     * switch, so those are part of its history. A server that starts on an empty file has them before what it has written since.
+     */
+    private void readAsEvidence(long start, long end, Bytes reader) throws SQLException {
+        long written = session.position();
+        read(start, position -> position < end, reader);
+        read(reached, position -> position < Math.min(written, blankUntil), (_, _) -> {});
+    }
+
+    private void onHeaderByte(long position, byte next) throws SQLException {
+        long offset = position % pages.pageBytes();
+        magic = offset == 0 ? next : magic | next;
+        if (offset == 1 && magic == 0) {
+            blankUntil = pages.startOfFileBefore(position) + pages.segmentBytes();
+        } else if (offset == 1 && position < blankUntil) {
+            throw new SQLException("the log is blank before position " + position);
+        }
+    }
+
     /** Gives the records' bytes, without the pages' headers, for as long as the next position is wanted. */
     private void read(long start, LongPredicate wanted, Bytes reader) throws SQLException {
         if (copy == null) {
             pages = WalPages.of(session);
+            reached = start - start % pages.pageBytes();
             copy = session.copies()
-                    .copyDual("START_REPLICATION PHYSICAL " + Session.lsn(start) + " TIMELINE " + timeline);
-            reached = start;
+                    .copyDual("START_REPLICATION PHYSICAL " + Session.lsn(reached) + " TIMELINE " + timeline);
         }
         Check.that(start >= reached, "the log has been read past position %d", start);
         copy.writeToCopy(STILL_HERE, 0, STILL_HERE.length);
@@ -221,7 +244,9 @@ public final class WalFiles {
         while (reached < start || wanted.test(reached)) {
             if (unread.hasRemaining()) {
                 byte next = unread.get();
-                if (reached >= start && !pages.isInHeader(reached)) {
+                if (pages.isInHeader(reached)) {
+                    onHeaderByte(reached, next);
+                } else if (reached >= start) {
                     reader.accept(reached, next);
                 }
                 reached++;
