@@ -42,6 +42,7 @@ final class Watchers {
     private final Timer ticker;
     private final CatalogSpread spread;
     private final Setbacks setbacks = new Setbacks();
+    private @Nullable CatalogDelta lastChange;
     private List<Watch.Group> lastGroups = List.of();
     private Watch.Groups described = Watch.Groups.of(lastGroups);
 
@@ -69,10 +70,18 @@ final class Watchers {
                     spread.seen(link, version);
                     return;
                 }
-                boolean isCurrent = hasCatalog((Watch.Start) request);
-                spread.seen(link, isCurrent ? state.catalog().version() : 0);
-                feed = new WatchFeed(link, isCurrent ? null : encodedCatalog(), Watchers.this::awaitTurn);
+                Watch.Start start = (Watch.Start) request;
+                boolean isCurrent = hasCatalog(start, state.catalog().version());
+                // A leader that has begun an era has changed the catalog before any gateway finds it.
+                CatalogDelta missed =
+                        lastChange != null && hasCatalog(start, lastChange.version() - 1) ? lastChange : null;
+                spread.seen(link, isCurrent || missed != null ? start.version() : 0);
+                feed = new WatchFeed(
+                        link, isCurrent || missed != null ? null : encodedCatalog(), Watchers.this::awaitTurn);
                 feeds.add(feed);
+                if (missed != null) {
+                    feed.send(new Watch.CatalogChanged(missed));
+                }
                 List.of(new Watch.Members(state.membership()), described, pulse())
                         .forEach(feed::send);
             }
@@ -87,6 +96,7 @@ final class Watchers {
     }
 
     void catalogChanged(CatalogDelta delta) {
+        lastChange = delta;
         spread.onChanged(state.catalog());
         broadcast(new Watch.CatalogChanged(delta));
     }
@@ -119,8 +129,8 @@ final class Watchers {
     }
 
     /** A number alone is no proof: a controller that was restored may have reached it by other changes. */
-    private boolean hasCatalog(Watch.Start start) {
-        return start.version() == state.catalog().version() && start.known() != null && log.continues(start.known());
+    private boolean hasCatalog(Watch.Start start, long version) {
+        return start.version() == version && start.known() != null && log.continues(start.known());
     }
 
     private EncodedCatalog encodedCatalog() {

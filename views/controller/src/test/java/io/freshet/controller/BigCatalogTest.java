@@ -94,6 +94,7 @@ class BigCatalogTest {
     }
 
     @Test
+    @SuppressWarnings("ReferenceEquality")
     void aNewLeaderSendsItOnlyToGatewaysThatLackIt() {
         Simulation sim = new Simulation(1, SimClusters.of(List.of("a"), 1, 1, 1));
         List<String> voters = sim.config().names(Role.CONTROLLER);
@@ -104,6 +105,7 @@ class BigCatalogTest {
         sim.runUntil(made::isDone);
         sim.runFor(ofSeconds(1));
         heard.clear();
+        Catalog before = gateway.catalog();
 
         voters.forEach(voter -> sim.node(voter).losePower());
         sim.runUntil(() -> !gateway.isConnected());
@@ -111,7 +113,11 @@ class BigCatalogTest {
         ControllerClient late = new ControllerClient(sim.tool("late"), _ -> {});
         sim.runUntil(() -> gateway.isConnected() && late.isConnected());
 
-        assertThat(heard).isEmpty();
+        // The restart itself is one change. A catalog that had come whole would share no object with the last.
+        assertThat(heard).containsExactly(before.version() + 1);
+        assertThat(gateway.catalog().views())
+                .usingElementComparator((one, other) -> one == other ? 0 : 1)
+                .containsExactlyElementsOf(before.views());
         assertThat(late.catalog().views()).hasSize(10);
     }
 
