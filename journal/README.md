@@ -160,6 +160,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 ## Testing
 
 - [Simulating the whole cluster](simulation.md)
+- [What earlier fixes had left](what-was-left.md)
 - [A checker that judges every frontier](fault-checker.md)
 - [What an hour of faults finds](hour-of-faults.md)
 - [PostgreSQL's regression queries](regression-suite.md)

@@ -18,9 +18,38 @@ Names in capitals are [the checker's checks](../testing/checker/README.md#promis
 [trials](../testing/checker/TRIALS.md). A verdict names the latest commit at which any of its evidence was taken, and [the runs](#the-runs) say what ran at each.
 For an open bug, it may be a commit at which the script was listed as open and not run again.
 
+## Since 0.4.1
+
+A model that had written none of the fixes ran the checker four times, on six cores of a machine at a load of about 100 to 250. So no time limit was judged.
+
+| commit | faults | result |
+| --- | --- | --- |
+| `37189939` | `--sinks postgres kill-all restore-cluster kill-all` | Passed |
+| `92ad14b1` | `--sinks postgres,kafka kill:gateway@grants kill:gateway@ddl 'transactions/*' source-amnesia --random 240`, with the seed 552 | Passed: 15 faults, and 1.6 million checks of `EXACT`. |
+| `398b2336` | `--postgres promotion kill:decoder cut kill-all --random 150`, with the seed 553 | No wrong answer in 10 faults. It failed `FRESH`: in `standby-lag`, a view of other sources waited 2.3 s. That was not run again. It also drew `postgres/shared-target`, which needs a built-in source and was not dealt. |
+| `4875dea1` | `--sinks postgres postgres/shared-target replace-view kill-all replace-view sinks/lose-commits` | Passed |
+
+It also tried the promises that changed, with scripts of its own. [What it found](what-was-left.md#the-fixes-own-leftovers) broke P19, P32 and P120. These showed nothing else:
+
+| promises | trial |
+| --- | --- |
+| P10 | 15 recursions beside PostgreSQL, through 46 random steps of up to 12,000 rows and paused workers |
+| P17, P98 | Clocks three hours ahead and put right, with a sink, resuming subscribers, a restart and both restores |
+| P19 | 50 forms of write skew, and 18 ways to book seats by a view |
+| P32 | A stopped and a live copy put back, under seven kinds of view and both kinds of sink |
+| P62, P94 | Folders of 0.3.0 and 0.4.0 through three killed first starts, and their backups |
+| P67, P68, P70 | Names that move in seven ways. Slots without a limit, through `ALTER SOURCE`, an export and a restore |
+| P111 | 128 random builds of models beside PostgreSQL, and 14 kinds of change between a cascade and the next `CREATE` |
+| P115, P120 | 82 rounds on 11 tables with foreign keys or unique columns, under stops, crashes of the target and a paused gateway |
+| P123 to P125 | A loaded 0.4.1 with PostgreSQL sources and both kinds of sink: forward, back, forward and raised. A recursion that it had damaged came out right. |
+| P161 | Changed defaults beside PostgreSQL, with a cut-off gateway, a restart and a restore |
+| P165 | 25 jobs of outside tools. dbt could not be installed. |
+
+Not checked: what P8 says of gateways, P116's default consumer, P68's restored memory, and anything after `4875dea1`.
+
 ## Since 0.4.0
 
-These verdicts replace those in the tables below, which end at P126. A later promise that isn't named here is not checked, and one that an [open bug](../testing/bugs/open.txt) names is broken.
+Where that says nothing, these verdicts replace those in the tables below, which end at P126. A later promise that isn't named here is not checked, and one that an [open bug](../testing/bugs/open.txt) names is broken.
 
 A model that had not written the code recorded three runs at `0629393c`, with 57,000 commits and 41 faults, and probed some other promises. Its cores were saturated, so it judged no time limit.
 
