@@ -39,7 +39,7 @@ So `DROP SINK` of a stopped sink now visits its target too. Dropping a trigger n
 | Load the whole view for each change of over 5,000 rows | Less code, but a busy view would never do anything else. |
 | **One statement, with a big change staged first** | Actions and checks run at its end, when the table is at a frontier. Only tables that a key refers to get it. |
 
-That alone still loses rows if the view breaks the key, as when a filter takes out a parent. The guard's depth closes that. Rules allow no such statement, so there only the guard helps.
+That alone still loses rows if the view breaks the key, as when a filter takes out a parent. The guard's depth closes that. Rules allow no such statement, so a table with a rule and a key to itself is refused.
 
 Two sinks whose tables have a key between them can each need the other to commit first. `CREATE SINK` and `START` refuse that. A claim doesn't, so that an upgrade stops no pair that works.
 
@@ -49,6 +49,9 @@ Two sinks whose tables have a key between them can each need the other to commit
 
 A column can be rewritten to its own type, as with `USING abs(k)`. That fires no trigger, keeps the column's number, and can give a user's row a written key. A change of storage shows it, but so it does a dropped partition,
 which should just be refilled. So the guard's function records the version of the key's entries in `pg_attribute`. A needless change of that can only make the sink ask.
+
+**A mistake.** At first a guard counted for as long as its trigger existed. A model testing it did what an owner does on `42501`: disable the triggers, truncate and load. `START` then overwrote those rows, which 0.4.1 had refused.
+The function now records the triggers' entries too, which disabling renews. Looking at `tgenabled` would miss a trigger that was enabled again, and voiding the keys at a `TRUNCATE` one that was disabled first.
 
 **What users lose.** A table of 0.4.0, a changed key column, and rows deleted after `DROP SINK` now need `ADOPT`, where the guess was usually right. In return a table that its user has filled can be given to a sink.
 

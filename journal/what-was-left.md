@@ -68,6 +68,6 @@ The same model then used the fixes of 0.5.0 on running clusters. Two of the faul
 | --- | --- | --- |
 | [Eras](whole-restarts.md) | A subscriber of a definition that a copy had erased was resumed. Fixed. | `wrong/folder-that-is-put-back-resumes-an-erased-definition` |
 | [Serializable views](serializable-views.md) | A write skew committed through `freshet.changes`, and through a subscription's cursor, which no page named. Both are refused now. | `wrong/serializable-writes-skew-through-a-subscription` |
-| [The guard](sink-guard.md) | `START` deleted rows that a user had loaded past a disabled trigger. | `lost/start-deletes-rows-that-were-loaded-past-a-disabled-guard` |
+| [The guard](sink-guard.md) | `START` deleted rows that a user had loaded past a disabled trigger. Fixed. | `lost/start-deletes-rows-that-were-loaded-past-a-disabled-guard` |
 
 A sink also stays on its target's old server after the name has moved, for as long as that takes writes. Only fencing it ends that.

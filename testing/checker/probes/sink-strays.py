@@ -1,6 +1,6 @@
 """A user's rows in a small and a big table of sinks, through an upgrade that is undone, the raise, a lossy failover and a dump.
 
-The rows must outlast every step. The view's own rows must follow, and no sink of this build may stay current beside a user's.
+The rows must outlast every step. The view's own rows must follow, and no sink may stay current beside a user's.
 """
 
 import time
@@ -27,12 +27,12 @@ def reasons():
     return [reason for (reason,) in ask(cluster, "SELECT waiting_for FROM freshet.sinks")]
 
 
-def expect(what, strays, is_said=True):
+def expect(what, strays):
     ask(cluster, "DELETE FROM s.t WHERE id = (SELECT min(id) FROM s.t); UPDATE s.t SET n = n + 1 WHERE id = 50")
     of_each("REFRESH MATERIALIZED VIEW {}", cluster)
     sums = "SELECT count(*), sum(id), sum(n) FROM {} WHERE id > 0"
     holds = until(lambda: of_each(sums) == of_each(sums, cluster), 90)
-    holds = holds and until(lambda: all(reasons()) if strays and is_said else not any(reasons()), 60)
+    holds = holds and until(lambda: all(reasons()) if strays else not any(reasons()), 60)
     kept = of_each("SELECT count(*) FROM {} WHERE id < 0")
     holds = holds and kept == [[(strays,)]] * len(SIZES)
     print("ok " if holds else "BAD", what)
@@ -56,12 +56,12 @@ for name, size in SIZES.items():
 of_each(f"CREATE SINK {{0}} FROM {{0}} INTO POSTGRES (url '{server.url}', table '{{0}}', key (id))", cluster)
 expect("0.4.1 fills them", 0)
 of_each("UPDATE {0} SET n = n WHERE id = 99; INSERT INTO {0} VALUES (-1, 0)")
-expect("0.4.1 goes on beside a user's row", 1, is_said=False)
+expect("0.4.1 goes on beside a user's row", 1)
 for _ in range(2):
     run_gateways("./freshet")
     expect("this build keeps it", 1)
     run_gateways(OLD)
-    expect("and so does 0.4.1 afterwards", 1, is_said=False)
+    expect("and so does 0.4.1 afterwards", 1)
 cluster.launcher = "./freshet"
 cluster.freshet("restart")
 expect("after the raise", 1)

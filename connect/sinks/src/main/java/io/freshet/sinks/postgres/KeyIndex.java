@@ -10,6 +10,7 @@ import io.freshet.sinks.postgres.TableLayout.Index;
 import io.freshet.sinks.postgres.TargetTable.Column;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -30,8 +31,13 @@ record KeyIndex(TargetTable table) {
     /** A B-tree's entry may have 2,704 bytes, and its header is smaller than a row's. */
     private static final int LONGEST_KEY_BYTES = 2700;
 
-    /** The hashes of other types are alike for some values whatever the seed, as for 1 and -1. */
-    private static final Set<String> HASHED_TYPES = Set.of("text", "character varying", "bytea");
+    /** Each type's function with a seed. Those of other types are alike for some values whatever the seed, as for 1 and -1. */
+    private static final Map<String, String> HASH_FUNCTIONS = Map.of(
+            "text", "hashtextextended",
+            "character varying", "hashtextextended",
+            "bpchar", "hashbpcharextended",
+            "text[]", "hash_array_extended",
+            "character varying[]", "hash_array_extended");
 
     /** The indexes that a sink with another key has made. */
     static List<Index> formerIn(TableLayout layout, SinkColumns view) {
@@ -56,8 +62,8 @@ record KeyIndex(TargetTable table) {
 
     /** The forms in which a statement must compare a column of the key, to find the right row by the index. */
     List<UnaryOperator<String>> lookups(Column column) {
-        return isHashed() && HASHED_TYPES.contains(column.type())
-                ? Stream.concat(Stream.of(UnaryOperator.<String>identity()), hashesOf(column))
+        return isHashed()
+                ? Stream.concat(Stream.of(UnaryOperator.<String>identity()), hashesOf(column).stream())
                         .toList()
                 : List.of(UnaryOperator.identity());
     }
@@ -67,7 +73,7 @@ record KeyIndex(TargetTable table) {
         return ClusterVersion.spoken() >= FIRST_HASHING_VERSION
                 && table.layout().isOwned()
                 && table.layout().partitionKey().isEmpty()
-                && table.key().stream().map(Column::type).anyMatch(HASHED_TYPES::contains)
+                && table.key().stream().anyMatch(column -> !hashesOf(column).isEmpty())
                 && !isHashed()
                 && all().allMatch(index -> index.name().startsWith(PREFIX));
     }
@@ -86,9 +92,9 @@ record KeyIndex(TargetTable table) {
             connection.execute("DROP INDEX " + TargetTable.quoted(table.layout().schema(), index.name()));
         }
         String entries = table.key().stream()
-                .flatMap(column -> HASHED_TYPES.contains(column.type())
-                        ? hashesOf(column).map(hash -> hash.apply(column.name()))
-                        : Stream.of(column.name()))
+                .flatMap(column -> hashesOf(column).isEmpty()
+                        ? Stream.of(column.name())
+                        : hashesOf(column).stream().map(hash -> hash.apply(column.name())))
                 .collect(joining(", "));
         // A hash index lets readers look up a long key, but has only one column.
         String forReaders = table.key().size() == 1
@@ -114,11 +120,15 @@ record KeyIndex(TargetTable table) {
         return all().anyMatch(index -> index.name().startsWith(hashedPrefix(table.view())));
     }
 
-    /** Two seeds give 128 bits. No immutable function turns a text into the bytes that SHA-256 takes. */
-    private static Stream<UnaryOperator<String>> hashesOf(Column column) {
-        return column.type().equals("bytea")
-                ? Stream.of(value -> "sha256(" + value + ")")
-                : Stream.of(0, 1).map(seed -> value -> "hashtextextended(" + value + ", " + seed + ")");
+    /** None if the index must have the value itself. Two seeds give 128 bits: no immutable function turns a text into bytes for SHA-256. */
+    private static List<UnaryOperator<String>> hashesOf(Column column) {
+        if (column.type().equals("bytea")) {
+            return List.of(value -> "sha256(" + value + ")");
+        }
+        String function = HASH_FUNCTIONS.get(column.type());
+        return function == null
+                ? List.of()
+                : List.of(value -> function + "(" + value + ", 0)", value -> function + "(" + value + ", 1)");
     }
 
     private static String newName(String prefix) {

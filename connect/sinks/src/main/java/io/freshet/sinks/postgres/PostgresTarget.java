@@ -106,6 +106,7 @@ public final class PostgresTarget implements Target {
             Optional<TableLayout> layout = session.layout();
             List<SinkDef.Destination> relatives = Relatives.of(session, destination);
             if (layout.isPresent()) {
+                layout.get().requireNoRulesBesideOwnKey();
                 TargetTable table = TableSurvey.of(session, layout.get(), found, holder, columns)
                         .table();
                 if (found.isOfThisTable() && (found.holder() == null || !holder.continues(found.holder()))) {

@@ -74,6 +74,11 @@ final class TableGuard {
             (SELECT '-- key: ' || string_agg(concat(attrelid, '.', attnum, '@', xmin), ' ' ORDER BY attnum) FROM pg_attribute
                 WHERE attrelid = to_regclass(?) AND attname = ANY (?))""";
 
+    /** The triggers for rows. An entry is renewed when its trigger is disabled, and so stays changed once that is enabled again. */
+    private static final String TRIGGERS =
+            "(SELECT g.oid, concat(' ', g.oid, '@', g.xmin, ' ') AS version FROM tree JOIN pg_trigger g ON tgrelid = relid AND tgname = '"
+                    + NAME + "') triggers";
+
     private final TableSession session;
     private final TargetConnection connection;
     private final String table;
@@ -101,14 +106,69 @@ final class TableGuard {
      */
     boolean install(TargetTable target, List<String> key) throws SQLException {
         String function = function();
+        defineFor(target, key, function);
+        // The depth tells the sink's statement from one that a foreign key or a trigger runs for it.
+        String isAnothers = "current_setting('" + SETTING + "', true) IS DISTINCT FROM '" + hash(table)
+                + "' OR pg_trigger_depth() > 0 OR current_user <> %L";
+        List<String> missing = connection.query(MISSING, row -> row.getString(1), table, function, NAME, isAnothers);
+        if (!missing.isEmpty()) {
+            // Long enough to make autovacuum yield. While the lock is awaited, every new writer waits too.
+            connection.execute("SET LOCAL lock_timeout = '2s'; " + String.join("; ", missing)
+                    + "; SET LOCAL lock_timeout TO DEFAULT");
+            defineFor(target, key, function);
+        }
+        return !missing.isEmpty();
+    }
+
+    /**
+     * Whether it has stood all the time since it was installed for these very columns, and nothing has rewritten them.
+     *
+     * @param allowsNewPartitions whether a partition may have been attached since, with whatever rows it had
+     */
+    boolean standsOver(List<String> key, boolean allowsNewPartitions) throws SQLException {
+        return !connection
+                .query(
+                        TableLayout.TREE
+                                + "SELECT FROM root JOIN pg_trigger ON tgrelid = t AND tgname = ? JOIN pg_proc p ON p.oid = tgfoid,"
+                                + " split_part(prosrc, chr(10), 2) noted WHERE split_part(prosrc, chr(10), 1) = "
+                                + KEY_MARK
+                                + " AND NOT EXISTS (SELECT FROM " + TRIGGERS + " WHERE strpos(noted, version) = 0"
+                                + " AND (NOT ? OR strpos(noted, concat(' ', triggers.oid, '@')) > 0))",
+                        _ -> true,
+                        table,
+                        NAME,
+                        table,
+                        key.toArray(String[]::new),
+                        allowsNewPartitions)
+                .isEmpty();
+    }
+
+    /** It ends with the transaction's commit. If the table is in use, triggers stay that do nothing. */
+    void remove() throws SQLException {
+        String function = function();
+        if (connection.holds("to_regprocedure(" + Session.literal(function) + ") IS NOT NULL")
+                && !connection.attempt("SET LOCAL lock_timeout = '500ms'; DROP FUNCTION " + function + " CASCADE")) {
+            define(function, "BEGIN RETURN NULL; END");
+        }
+    }
+
+    /** The function begins with two comments, which record the key's columns and the triggers as they are now. */
+    private void defineFor(TargetTable target, List<String> key, String function) throws SQLException {
+        record Facts(String marks, long oid) {}
+        Facts facts = connection
+                .query(
+                        TableLayout.TREE + "SELECT concat(" + KEY_MARK
+                                + ", chr(10), '-- triggers:', (SELECT string_agg(version, '' ORDER BY oid) FROM "
+                                + TRIGGERS + ")), t::oid FROM root",
+                        row -> new Facts(row.getString(1), row.getLong(2)),
+                        table,
+                        table,
+                        key.toArray(String[]::new))
+                .getFirst();
         String body = BODY.formatted(
-                connection
-                        .query("SELECT " + KEY_MARK, row -> row.getString(1), table, key.toArray(String[]::new))
-                        .getFirst(),
+                facts.marks(),
                 Session.literal(table),
-                connection
-                        .query("SELECT to_regclass(?)::oid", row -> row.getLong(1), table)
-                        .getFirst(),
+                facts.oid(),
                 session.progress().table(),
                 Session.literal(session.name()),
                 list(target.columns(), ", ", column -> "OLD." + column.name()),
@@ -121,39 +181,6 @@ final class TableGuard {
                 .query("SELECT FROM pg_proc WHERE oid = to_regprocedure(?) AND prosrc = ?", _ -> true, function, body)
                 .isEmpty()) {
             define(function, body);
-        }
-        // The depth tells the sink's statement from one that a foreign key or a trigger runs for it.
-        String isAnothers = "current_setting('" + SETTING + "', true) IS DISTINCT FROM '" + hash(table)
-                + "' OR pg_trigger_depth() > 0 OR current_user <> %L";
-        List<String> missing = connection.query(MISSING, row -> row.getString(1), table, function, NAME, isAnothers);
-        if (!missing.isEmpty()) {
-            // Long enough to make autovacuum yield. While the lock is awaited, every new writer waits too.
-            connection.execute("SET LOCAL lock_timeout = '2s'; " + String.join("; ", missing)
-                    + "; SET LOCAL lock_timeout TO DEFAULT");
-        }
-        return !missing.isEmpty();
-    }
-
-    /** Whether it was installed for these very columns, and nothing has rewritten them since. */
-    boolean standsOver(List<String> key) throws SQLException {
-        return !connection
-                .query(
-                        "SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgrelid = to_regclass(?) AND tgname = ?"
-                                + " AND split_part(prosrc, chr(10), 1) = " + KEY_MARK,
-                        _ -> true,
-                        table,
-                        NAME,
-                        table,
-                        key.toArray(String[]::new))
-                .isEmpty();
-    }
-
-    /** It ends with the transaction's commit. If the table is in use, triggers stay that do nothing. */
-    void remove() throws SQLException {
-        String function = function();
-        if (connection.holds("to_regprocedure(" + Session.literal(function) + ") IS NOT NULL")
-                && !connection.attempt("SET LOCAL lock_timeout = '500ms'; DROP FUNCTION " + function + " CASCADE")) {
-            define(function, "BEGIN RETURN NULL; END");
         }
     }
 

@@ -205,6 +205,13 @@ record TableLayout(
         return attributes.stream().filter(each -> each.name().equals(column)).findFirst();
     }
 
+    /** A foreign key to itself needs all changes in one statement, which rules don't allow. A sink that runs already may go on. */
+    void requireNoRulesBesideOwnKey() throws TargetException {
+        if (hasRules && refersToItself) {
+            throw TargetException.refusal("it has both a rule and a foreign key to itself: use a trigger for the rule");
+        }
+    }
+
     /** Refuses what no view could be kept in, before anything reads its rows. */
     void requireUsable() throws TargetException {
         if (!isLogged) {

@@ -33,7 +33,8 @@ record TableRecords(
                 && last != null
                 && holder.continues(last)
                 && session.keys().exists();
-        boolean isHeld = isOwn && isHeldBy(holder) && then.hasSameKeyColumnsAs(layout);
+        boolean isHeld =
+                isOwn && isRunBy(holder) && found.storage() == layout.storage() && then.hasSameKeyColumnsAs(layout);
         if (isHeld && hasRows && !session.isSmall()) {
             // A takeover doesn't wait for a big table to be read. Its first audit follows at once.
             return new Survey(last, Authorship.MIXED, shown);
@@ -44,17 +45,14 @@ record TableRecords(
         if (!hasRows) {
             return new Survey(last, Authorship.SINKS, null);
         }
-        boolean isKept = isHeld || (isOwn && session.guard().standsOver(then.key()));
+        boolean isKept = isHeld || (isOwn && session.guard().standsOver(then.key(), isRunBy(holder)));
         return new Survey(last, isKept ? Authorship.MIXED : Authorship.OTHERS, null);
     }
 
-    /** Whether the sink has run since its last claim, and nobody has rewritten the table meanwhile. */
-    private boolean isHeldBy(Holder holder) {
+    /** Whether the sink has run ever since its last claim. */
+    private boolean isRunBy(Holder holder) {
         Holder last = found.holder();
-        return last != null
-                && !last.isReleased()
-                && last.epoch() == holder.epoch()
-                && found.storage() == layout.storage();
+        return last != null && !last.isReleased() && last.epoch() == holder.epoch();
     }
 
     /** A user changes a view's columns by changing the table's too. So those that are gone or new don't count, but the key's must be there. */

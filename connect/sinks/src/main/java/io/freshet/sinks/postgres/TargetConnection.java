@@ -49,6 +49,7 @@ final class TargetConnection {
                             new Setting("row_security", "off"),
                             new Setting("jit", "off"),
                             new Setting("statement_timeout", "0"),
+                            new Setting("idle_session_timeout", "0"),
                             new Setting("idle_in_transaction_session_timeout", "30s")))
             .toList();
 

@@ -16,6 +16,7 @@ import io.freshet.core.Frontier;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowReader;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,6 +40,11 @@ final class ModelTarget {
 
     /** The chance that a call fails. */
     double failures;
+
+    Kind failureKind = Kind.UNREACHABLE;
+    int failedCalls;
+    /** That of the latest connection. */
+    Duration patience = Duration.ZERO;
 
     boolean losesReleases;
     int loadsBegun;
@@ -84,11 +90,13 @@ final class ModelTarget {
 
     private void mayFail() throws TargetException {
         if (random.nextDouble() < failures) {
-            throw new TargetException(Kind.UNREACHABLE, "broken");
+            failedCalls++;
+            throw new TargetException(failureKind, "broken");
         }
     }
 
-    Target connect(SinkColumns columns) {
+    Target connect(SinkColumns columns, Duration given) {
+        patience = given;
         return new Connection(columns.key());
     }
 

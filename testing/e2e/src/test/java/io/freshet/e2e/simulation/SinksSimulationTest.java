@@ -116,6 +116,38 @@ class SinksSimulationTest {
     }
 
     @Test
+    void aSinkThatIsRefusedStaysWhereItIsAndAsksEverLessOften() {
+        start(new Scenario(3));
+        SinkDef sink = judgedSink(ViewKind.COPY, true, "id");
+        ModelTarget model = models.get(sink.name());
+        model.failureKind = TargetException.Kind.REFUSED;
+        model.failures = 1;
+        sim.runFor(Duration.ofSeconds(12));
+        long token = statusOf(sink).token();
+        model.failedCalls = 0;
+        sim.runFor(Duration.ofSeconds(20));
+        assertThat(statusOf(sink).token()).isEqualTo(token);
+        assertThat(model.failedCalls).isBetween(1, 6);
+        model.failures = 0;
+        scenario.check();
+        awaitCurrentOrHeld(sink);
+    }
+
+    @Test
+    void aSinkThatIsCurrentAgainHasItsFirstPatience() {
+        start(new Scenario(3));
+        SinkDef sink = judgedSink(ViewKind.COPY, true, "id");
+        ModelTarget model = models.get(sink.name());
+        sim.runUntil(() -> !model.rows().isEmpty());
+        Duration first = model.patience;
+        model.failureKind = TargetException.Kind.SILENT;
+        model.failures = 1;
+        sim.runUntil(() -> model.patience.compareTo(first) > 0);
+        model.failures = 0;
+        sim.runUntil(() -> model.patience.equals(first), Duration.ofSeconds(5));
+    }
+
+    @Test
     void aNewLeaderOfTheControllerKeepsTheLeases() {
         start(new Scenario(3));
         SinkDef sink = judgedSink(ViewKind.COPY, true, "id");
@@ -206,7 +238,7 @@ class SinksSimulationTest {
 
             @Override
             public Target open(SinkDef.Destination destination, SinkColumns columns, Duration patience) {
-                return models.get(((SinkDef.Topic) destination).name()).connect(columns);
+                return models.get(((SinkDef.Topic) destination).name()).connect(columns, patience);
             }
 
             @Override

@@ -170,7 +170,9 @@ class PostgresSinkTest {
         target("DROP TABLE meddled");
         awaitEqual("meddled");
         meddle("DELETE FROM meddled WHERE k = 3");
+        awaitEqual("meddled");
         target("VACUUM FULL meddled");
+        trial.sql("DELETE FROM orders.meddled WHERE id = 4");
         awaitEqual("meddled");
     }
 

@@ -61,7 +61,7 @@ record SinkTrial(TestCluster cluster) {
         assertion.check();
     }
 
-    /** Changes a sink's table as its owner can, past the guard and without a trace in the catalog. */
+    /** Changes a sink's table as its owner can, past the guard, which is as before afterwards. */
     static String forced(String table, String edit) {
         return "ALTER TABLE %1$s DISABLE TRIGGER freshet_guard; %2$s; ALTER TABLE %1$s ENABLE ALWAYS TRIGGER freshet_guard"
                 .formatted(table, edit);

@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.stream.LongStream;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,7 +36,7 @@ class TableIntegrityTest {
             "DELETE FROM freshet_progress WHERE table_name = '%1$s'",
             "CREATE TABLE twin AS TABLE %1$s; DROP TABLE %1$s; ALTER TABLE twin RENAME TO %1$s");
 
-    /** The guard refuses each. If they are forced, the sink that was there undoes them, but waits for the end of an added row. Any other refuses. */
+    /** The guard refuses each. If they are forced, a sink that runs undoes them, but waits for the end of an added row. Any other refuses. */
     private static final List<String> EDITS = List.of(
             "DELETE FROM %1$s WHERE k = (SELECT max(k) FROM %1$s)",
             "UPDATE %1$s SET v = 'precious' WHERE k = (SELECT min(k) FROM %1$s)",
@@ -125,15 +127,14 @@ class TableIntegrityTest {
             }
             // The server may choose it as the victim of a deadlock with the sink.
             eventually(() -> target(isEdit && isGuarded ? forced(name, event) : event));
-            if (isEdit && !isGuarded) {
+            if (isEdit && absence != SinkTrial.Absence.NONE) {
                 List<String> rows = rowsOf(name);
-                trial.assertRefused("55000", NO_RECORDS, sink(name));
+                trial.assertRefused("55000", NO_RECORDS, isGuarded ? "ALTER SINK " + name + " START" : sink(name));
                 assertThat(rowsOf(name)).containsExactlyInAnyOrderElementsOf(rows);
-                createAndAdopt(name);
+                trial.sql(
+                        sink(name).replace("SINK", "SINK IF NOT EXISTS") + " STOPPED", "ALTER SINK " + name + " ADOPT");
                 absence = SinkTrial.Absence.NONE;
             } else if (event.startsWith("INSERT")) {
-                trial.resume(name, absence, sink(name));
-                absence = SinkTrial.Absence.NONE;
                 awaitHeldByPrecious(name);
                 target("DELETE FROM " + name + " WHERE v = 'precious'");
             }
@@ -203,6 +204,42 @@ class TableIntegrityTest {
                         "SELECT k FROM %1$s t LEFT JOIN %1$s_marks m USING (k) WHERE k < %2$d AND (note IS NULL OR m.k IS NULL)"
                                 .formatted(name, key)))
                 .isEmpty();
+    }
+
+    @Test
+    void movesRowsOutOfACascadeWhileOthersTradeAUniqueValue() throws Exception {
+        target(
+                "CREATE TABLE ranks (k int UNIQUE, v text UNIQUE, up int REFERENCES ranks (k) ON DELETE CASCADE, note int)");
+        trial.sql(
+                "CREATE TABLE orders.ranks (id int PRIMARY KEY, k int, v text, up int)",
+                "INSERT INTO orders.ranks VALUES (1, 1, 'a', NULL), (2, 2, 'b', 1), (3, 3, 'c', 2), (4, NULL, 'd', 1)",
+                "CREATE MATERIALIZED VIEW ranks AS SELECT k, v, up FROM orders.ranks",
+                sink("ranks"));
+        Callable<List<String>> rows = () -> target("SELECT to_json(r)::text FROM (SELECT k, v, up FROM ranks) r");
+        trial.awaitEqual("ranks", rows);
+        target("UPDATE ranks SET note = 1");
+        trial.sql(
+                "DELETE FROM orders.ranks WHERE k = 1; UPDATE orders.ranks SET up = nullif(up, 1), v = translate(v, 'bc', 'cb')");
+        trial.awaitEqual("ranks", rows);
+        trial.sql(
+                "DELETE FROM orders.ranks WHERE k = 2; INSERT INTO orders.ranks VALUES (5, 5, 'c', NULL); UPDATE orders.ranks SET up = 5");
+        trial.awaitEqual("ranks", rows);
+        assertThat(target("SELECT v FROM ranks WHERE note = 1")).containsExactlyInAnyOrder("b", "d");
+    }
+
+    @Test
+    void isNotBoundByItsRolesTimeouts() throws Exception {
+        target("""
+                CREATE ROLE hurried SUPERUSER LOGIN PASSWORD 'p'; CREATE TABLE hurried (k int, v text);
+                CREATE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(1.5); RETURN NULL; END';
+                CREATE TRIGGER dawdle AFTER INSERT ON hurried EXECUTE FUNCTION dawdle()""");
+        for (String limit :
+                target("SELECT name FROM pg_settings WHERE name ~ '^(statement|transaction|idle_session)_timeout'")) {
+            target("ALTER ROLE hurried SET " + limit + " = '1s'");
+        }
+        trial.createView("hurried", 1);
+        trial.sql(sink("hurried").replaceFirst("//.*@", "//hurried:p@"));
+        awaitEqual("hurried");
     }
 
     @Test
@@ -282,12 +319,18 @@ class TableIntegrityTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"v", "k, v"})
-    void takesAKeyThatIsTooLongForABTree(String key) throws Exception {
-        String name = "long_" + key.length();
+    @CsvSource(
+            delimiter = ';',
+            value = {"v; v", "k, v; v", "v; ARRAY[v]", "v; v::bpchar", "v; convert_to(v, 'UTF8')"})
+    void takesAKeyThatIsTooLongForABTree(String key, String value) throws Exception {
+        String name = "long_" + key.length() + value.length();
         String longKey = "(SELECT string_agg(md5(g::text), '') FROM generate_series(1, 300) g)";
         trial.createView(name, 3);
-        trial.sql(sink(name).replace("(k)", "(" + key + ")"));
+        String sink = sink(name).replace("(k)", "(" + key + ")");
+        trial.sql(
+                "CREATE OR REPLACE MATERIALIZED VIEW %1$s AS SELECT k, %2$s AS v FROM orders.%1$s"
+                        .formatted(name, value),
+                sink);
         awaitEqual(name);
         for (String change : List.of(
                 "INSERT INTO orders.%1$s VALUES (4, 4, %2$s), (5, 5, NULL)",
@@ -309,13 +352,29 @@ class TableIntegrityTest {
         String name = "refilled_" + emptying.length();
         createSink(name, 3);
         trial.sql("ALTER SINK " + name + " STOP");
-        target(
-                "DROP TRIGGER freshet_guard ON " + name,
-                emptying + " " + name,
-                "INSERT INTO " + name + " VALUES (1, 'precious'), (42, 'precious')");
+        target(forced(
+                name, "%s %s; INSERT INTO %2$s VALUES (1, 'precious'), (42, 'precious')".formatted(emptying, name)));
         assertKeepsPrecious(name, "ALTER SINK " + name + " START");
         trial.sql("DROP SINK " + name);
         assertKeepsPrecious(name, sink(name));
+    }
+
+    @Test
+    void stopsAtATableThatIsReloadedPastItsGuard() throws Exception {
+        createSink("reloaded", 3);
+        eventually(() -> target(forced("reloaded", "TRUNCATE reloaded; INSERT INTO reloaded VALUES (1, 'precious')")));
+        awaitHeldByPrecious("reloaded");
+    }
+
+    @Test
+    void refusesAPartitionThatWasExchangedWhileItWasStopped() throws Exception {
+        target(
+                "CREATE TABLE exchanged (k int, v text) PARTITION BY RANGE (k); CREATE TABLE outgoing PARTITION OF exchanged DEFAULT",
+                "CREATE TABLE incoming AS SELECT 1 AS k, 'precious' AS v");
+        createSink("exchanged", 3);
+        trial.sql("ALTER SINK exchanged STOP");
+        target("DROP TABLE outgoing; ALTER TABLE exchanged ATTACH PARTITION incoming DEFAULT");
+        assertKeepsPrecious("exchanged", "ALTER SINK exchanged START");
     }
 
     @ParameterizedTest
@@ -393,8 +452,7 @@ class TableIntegrityTest {
                 "CREATE TABLE archive (k int, v text); INSERT INTO archive VALUES (-1, 'precious')",
                 "CREATE TABLE attached (k int, v text) PARTITION BY RANGE (k); CREATE TABLE recent PARTITION OF attached FOR VALUES FROM (0) TO (9)");
         createSink("attached", 3);
-        eventually(() -> target(forced("attached", "DELETE FROM attached WHERE k = 1")
-                + "; ALTER TABLE attached ATTACH PARTITION archive DEFAULT"));
+        eventually(() -> target("TRUNCATE recent; ALTER TABLE attached ATTACH PARTITION archive DEFAULT"));
         awaitHeldByPrecious("attached");
         trial.sql("DELETE FROM orders.attached WHERE k = 2", "DROP SINK attached");
         assertKeepsPrecious("attached", sink("attached"));
@@ -477,8 +535,8 @@ class TableIntegrityTest {
         String name = "rewritten_" + state.length();
         createSink(name, 3);
         trial.sql("ALTER SINK " + name + " " + state);
-        eventually(() -> target(forced(name, "UPDATE " + name + " SET k = -3, v = 'precious' WHERE k = 3")
-                + "; ALTER TABLE " + name + " ALTER k TYPE int USING abs(k)"));
+        eventually(() ->
+                target("ALTER TABLE " + name + " ALTER k TYPE int USING 4 - k, ALTER v TYPE text USING 'precious'"));
         trial.sql("DELETE FROM orders." + name + " WHERE k = 3");
         if (state.equals("START")) {
             awaitHeldByPrecious(name);
@@ -731,6 +789,10 @@ class TableIntegrityTest {
                         "unlogged"),
                 List.of(columns + ") PARTITION BY HASH (v)", "partitioned by something outside the key"),
                 List.of(columns + "); CREATE TABLE heir () INHERITS (unfit)", "inherits"),
+                List.of(
+                        columns
+                                + ", UNIQUE (k), up int REFERENCES unfit (k)); CREATE RULE told AS ON DELETE TO unfit DO ALSO NOTIFY told",
+                        "both a rule"),
                 List.of(columns + ", more int NOT NULL)", "has no default"),
                 List.of(columns + " GENERATED ALWAYS AS (k::text) STORED)", "GENERATED ALWAYS"))) {
             target(each.getFirst());
