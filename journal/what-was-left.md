@@ -19,7 +19,7 @@ The lesson: **a wrong answer that a fix leaves gets a script and a line in `open
 | [catalog-gives-an-enum-its-namesakes-labels](bugs/catalog-gives-an-enum-its-namesakes-labels.md) | A result has the OID of another source's enum | The rows are right, but that OID leads to the other's labels. Open: `wrong/result-of-a-second-sources-enum-has-its-namesakes-oid` | run |
 | [negation-in-a-grouping-set](bugs/negation-in-a-grouping-set.md), [rare-spellings-of-numbers-are-judged-otherwise](bugs/rare-spellings-of-numbers-are-judged-otherwise.md) | Rare forms | The two wrong values are fixed. The rest are only accepted or refused otherwise: `sql/rare-forms-are-judged-otherwise` | run |
 | [cut-off-gateway-honours-a-right-that-is-gone](bugs/cut-off-gateway-honours-a-right-that-is-gone.md) | A firewall's refusal passes for a gateway's end | A leak. Fixed: only its own word or its drain counts. | read |
-| [interrupted-drain-leaves-a-gateway-with-revoked-rights](bugs/interrupted-drain-leaves-a-gateway-with-revoked-rights.md) | A gateway is cut off just before it hears of its drain, and the command is interrupted too | A leak: `REVOKE` succeeded, and the role read on. A full pipe holds the command in that window. Open: `security/gateway-cut-off-as-its-drain-begins-keeps-revoked-rights` | run |
+| [interrupted-drain-leaves-a-gateway-with-revoked-rights](bugs/interrupted-drain-leaves-a-gateway-with-revoked-rights.md) | A gateway is cut off just before it hears of its drain, and the command is interrupted too | A leak: `REVOKE` succeeded, and the role read on. A full pipe holds the command in that window. Fixed: `security/gateway-cut-off-as-its-drain-begins-keeps-revoked-rights` | run |
 | [sink-misses-rows-that-others-change](bugs/sink-misses-rows-that-others-change.md) | Another's edit stays until the audit | Fixed by [the guard](sink-guard.md). | run |
 | [new-sink-guesses-whose-the-rows-of-an-old-table-are](bugs/new-sink-guesses-whose-the-rows-of-an-old-table-are.md) | Rows' ages decide which are deleted | A possible loss. The guess is gone: a table of 0.4.0 waited for `ADOPT`. | read, and the fix run |
 | [sink-takes-a-new-key-columns-values-for-written-keys](bugs/sink-takes-a-new-key-columns-values-for-written-keys.md) | A user's row with a sink's row's key and values passes for it | It stays for a row that is identical in all of the view's columns. While a sink exists, the guard refuses to store one. | read |

@@ -12,4 +12,5 @@ A model testing the operator's tools found it. 0.4.0 has it too.
 
 **Cost.** That drain takes 15 s longer.
 
-**Left, by reading.** A gateway that is cut off between its last heartbeat and the word of its drain, while the command is interrupted too, still serves on.
+**The rest of it.** A gateway that was cut off between its last heartbeat and the word of its drain, while the command was interrupted too, still served on. Now the controller takes one out only after it has
+answered a later version of the catalog, which an empty change asks for (`DrainingGateways`). A stopped one is taken out by the command.

@@ -90,6 +90,7 @@ final class Leadership {
     private final HistoryWatch histories;
     private final CatalogDesk desk;
     private final Admissions admissions;
+    private final DrainingGateways drainingGateways;
     private final LostNodes lostNodes;
     private final Switchovers switchovers;
     private final PassingNames passingNames;
@@ -145,6 +146,7 @@ final class Leadership {
         admissions = new Admissions(
                 env, state, (members, then) -> propose(new Command.SetMembership(members), _ -> then.run()));
 
+        drainingGateways = new DrainingGateways(state, desk, watchers.spread());
         lostNodes = new LostNodes(env, offers, admissions::changeNow);
         moves = new ShardMoves(env, stores);
         switchovers = new Switchovers(env, state, desk);
@@ -204,7 +206,10 @@ final class Leadership {
                 placing = false;
                 dispatcher.dispatch(groups(), state.catalog(), state.moments().lastSeq());
             }
-            case Effect.MembershipSet _ -> watchers.membershipChanged();
+            case Effect.MembershipSet _ -> {
+                watchers.membershipChanged();
+                drainingGateways.membershipChanged();
+            }
             case Effect.CatalogRefused _, Effect.Answered _, Effect.Told _, Effect.Noted _ -> {}
         }
     }
@@ -450,7 +455,8 @@ final class Leadership {
             case SOURCE -> state.catalog().sources().contains(node.source());
             case STORE -> env.config().shardMap().shards().contains(node.shard());
             case CAPTURE, CONTROLLER -> true;
-            case REPLICA, GATEWAY, TOOL -> false;
+            case GATEWAY -> drainingGateways.mayServeOn(node);
+            case REPLICA, TOOL -> false;
         };
     }
 

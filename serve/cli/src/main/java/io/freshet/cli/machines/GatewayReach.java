@@ -26,14 +26,16 @@ public final class GatewayReach {
 
     /**
      * Fails unless each gateway among these nodes is in touch with the controller, or was started from this folder. One of those that is out of
-     * touch is stopped now, since the controller will take it out whether or not this command lasts.
+     * touch is stopped now.
+     *
+     * @return those that are not running
      */
-    public static void require(List<String> leaving, LocalCluster cluster, Admin admin) {
+    public static List<String> require(List<String> leaving, LocalCluster cluster, Admin admin) {
         ClusterConfig config = admin.config();
         Predicate<String> isHere = gateway -> isStoppableOrEnded(config.node(gateway), cluster);
         List<String> unheard = new ArrayList<>(leaving);
         unheard.retainAll(config.names(Role.GATEWAY));
-        unheard.removeIf(gateway -> !config.isActive(gateway));
+
         List<String> ended = unheard.stream()
                 .filter(isHere.and(gateway -> cluster.processes().find(gateway).isEmpty()))
                 .toList();
@@ -57,6 +59,7 @@ public final class GatewayReach {
                 ended.containsAll(unheard) || !admin.rollInTouch().isEmpty(),
                 "the controller can't tell whether " + String.join(", ", unheard) + " is in touch: mend that first");
         cluster.processes().kill(unheard);
+        return unheard;
     }
 
     /** One that {@code freshet node} runs has no process that the folder knows of, so only its free ports show that it has ended. */

@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Changes a running cluster, and waits for each change to take effect. Any step may be interrupted and asked for again. */
 public final class Steering implements AutoCloseable {
+    /** A little longer than the controller gives one that is in touch. */
+    private static final Duration GATEWAY_DRAIN = Duration.ofSeconds(20);
+
     /** Long enough to copy a big source, or to build every view again. */
     private static final Duration LIMIT = Duration.ofHours(1);
 
@@ -115,6 +118,7 @@ public final class Steering implements AutoCloseable {
             progress.accept("Draining: " + describe(names));
             commit(Membership.Change.draining(names));
         }
+        takeOutStoppedGateways(areStopped ? names : List.of());
         await(() -> {
             ShardMap map = admin.config().shardMap();
             if (map.phase() != ShardMap.Phase.SETTLED
@@ -124,6 +128,28 @@ public final class Steering implements AutoCloseable {
             return Optional.of(draining()).filter(left -> !left.isEmpty()).map(left -> describe(left) + " to drain");
         });
         folder.saveMembership(admin.config().membership());
+    }
+
+    /** The controller takes a gateway out only once that has heard of its drain. */
+    private void takeOutStoppedGateways(List<String> vouchedFor) throws IOException {
+        Supplier<List<String>> leaving = () -> draining().stream()
+                .filter(admin.config().names(Role.GATEWAY)::contains)
+                .toList();
+        for (long left = LIMIT.dividedBy(GATEWAY_DRAIN);
+                left > 0 && !leaving.get().isEmpty();
+                left--) {
+            Poll.until(() -> leaving.get().isEmpty(), GATEWAY_DRAIN);
+            List<String> stopped = new ArrayList<>(GatewayReach.require(
+                    leaving.get().stream()
+                            .filter(name -> !vouchedFor.contains(name))
+                            .toList(),
+                    cluster,
+                    admin));
+            leaving.get().stream().filter(vouchedFor::contains).forEach(stopped::add);
+            if (!stopped.isEmpty()) {
+                commit(Membership.Change.removing(stopped));
+            }
+        }
     }
 
     /**

@@ -75,6 +75,18 @@ class RacesSimulationTest {
                 .noneMatch(NodeSpec::draining);
     }
 
+    @Test
+    void aGatewayThatMissesTheWordOfItsDrainStaysAMemberUntilItHears() {
+        Env env = gateways.named("gateway-1").cluster().env();
+        sim.network().cut((from, to) -> from.equals("gateway-2") || to.equals("gateway-2"));
+        change(gateways.named("gateway-1").cluster().controller(), Membership.Change.draining(List.of("gateway-2")));
+        sim.runFor(Duration.ofSeconds(30));
+        assertThat(env.config().find("gateway-2")).isPresent();
+
+        sim.network().heal();
+        sim.runUntil(() -> env.config().find("gateway-2").isEmpty(), Duration.ofSeconds(20));
+    }
+
     private Membership change(ControllerClient controller, Membership.Change change) {
         var result = controller.changeMembership(change);
         sim.runUntil(result::isDone);
