@@ -1,5 +1,6 @@
 package io.freshet.e2e.postgres;
 
+import io.freshet.core.Frontier;
 import io.freshet.e2e.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -66,6 +67,6 @@ final class Subscriber implements AutoCloseable {
     }
 
     private static long positionOf(String frontier) {
-        return Long.parseLong(frontier.substring(frontier.indexOf(':') + 1));
+        return Frontier.parse(frontier).withoutLabels().positions()[0];
     }
 }
