@@ -7,10 +7,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** A user writes to a sink's table. The sink must spare a row of theirs, and write nothing once it has been stopped. */
+/** A sink's table's owner writes to it, past its trigger. The sink must spare a row of theirs, and write nothing once it has been stopped. */
 record SharedTarget(Scene scene, Session user, String sink) {
     private static final String SOURCE = "orders";
-    private static final String OVERWRITE = "UPDATE copy SET n = -1 WHERE id = 1";
+    private static final String OVERWRITE = pastTheGuard("UPDATE copy SET n = -1 WHERE id = 1");
 
     static void play(Scene scene) throws IOException {
         PostgresServer server = PostgresServer.start();
@@ -37,6 +37,11 @@ record SharedTarget(Scene scene, Session user, String sink) {
         scene.checkRows(Promise.EXACT, "the table of " + trial.sink, rows, trial.rows());
     }
 
+    private static String pastTheGuard(String edit) {
+        return "ALTER TABLE copy DISABLE TRIGGER freshet_guard; %s; ALTER TABLE copy ENABLE ALWAYS TRIGGER freshet_guard"
+                .formatted(edit);
+    }
+
     private List<String> rows() {
         return user.persist("TABLE copy ORDER BY id");
     }
@@ -52,7 +57,7 @@ record SharedTarget(Scene scene, Session user, String sink) {
 
     /** The missing row has the sink repair its table. */
     private void addOwnRow() throws IOException {
-        user.persist("INSERT INTO copy VALUES (-1, -1); DELETE FROM copy WHERE id = 1");
+        user.persist(pastTheGuard("INSERT INTO copy VALUES (-1, -1); DELETE FROM copy WHERE id = 1"));
         awaitWriting();
         scene.checkRows(
                 Promise.SPARED,
@@ -91,8 +96,9 @@ record SharedTarget(Scene scene, Session user, String sink) {
         return admin.attempt("ALTER SINK " + sink + " STOP").isOk();
     }
 
+    /** A plain START refuses a table that was changed past its trigger. */
     private void start(Session admin) {
-        admin.persist("ALTER SINK " + sink + " START");
+        admin.persist("ALTER SINK " + sink + " ADOPT");
     }
 
     private void checkOverwriteStays() {
