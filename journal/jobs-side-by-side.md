@@ -1,5 +1,7 @@
 # Long jobs side by side
 
+**This is not in the tree.** `82108bd1` has it. It passed its simulations, but has not been timed or run on real processes, and the judge's new allowance for `53100` has had no second reader.
+
 A primary ran one long job at a time, and a big commit kept that place until its seal. Every transaction of eight statements or more needs the same place for each of its requests, and so does any statement of over 2,048 rows.
 On a busy machine, a transaction of ten statements on another table waited 12 s during a `COPY` of 3 million rows, and 49 s during an `UPDATE`. One-row commits took 0.15 s.
 

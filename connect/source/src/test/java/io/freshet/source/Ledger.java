@@ -7,15 +7,11 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
-/** A model of the table {@code accounts (id, owner, balance)} and others like it, and random statements that it can run too. */
+/** A model of the table {@code accounts (id, owner, balance)}, and random statements that it can run too. */
 final class Ledger {
-    static final List<String> TABLES = List.of("accounts", "loans", "cards");
-    static final String SCHEMA = TABLES.stream()
-            .map("CREATE TABLE s.%s (id bigint PRIMARY KEY, owner bigint, balance bigint)"::formatted)
-            .collect(Collectors.joining("; "));
+    static final String SCHEMA = "CREATE TABLE s.accounts (id bigint PRIMARY KEY, owner bigint, balance bigint)";
     static final long DUPLICATE_KEY = -1;
 
     private static final int OWNERS = 400;
@@ -25,21 +21,12 @@ final class Ledger {
     /** An operation, and the same on the model. That gives its digest, or {@link #DUPLICATE_KEY}. */
     record Step(String text, Operation operation, Function<Ledger, Long> model) {}
 
-    /** Where statements are to go. */
-    record Book(Statements statements, String table) {}
-
     private final TreeMap<Long, Account> accounts = new TreeMap<>();
-    private final Map<String, Ledger> others = new TreeMap<>();
 
     Ledger copy() {
         Ledger copy = new Ledger();
         copy.accounts.putAll(accounts);
-        others.forEach((table, other) -> copy.others.put(table, other.copy()));
         return copy;
-    }
-
-    private Ledger of(Book book) {
-        return book.table.equals(TABLES.getFirst()) ? this : others.computeIfAbsent(book.table, _ -> new Ledger());
     }
 
     /** The rows as a reader should have them. */
@@ -62,63 +49,57 @@ final class Ledger {
     }
 
     /** A statement on a few rows of about {@code size}, or now and then on very many. */
-    static Step randomStep(Book book, RandomGenerator random, int size) {
+    static Step randomStep(Statements sql, RandomGenerator random, int size) {
         long id = random.nextInt(random.nextBoolean() ? 8 : size);
         long other = random.nextInt(2 * size);
         long owner = random.nextInt(OWNERS);
         long amount = random.nextInt(1, 100);
         int kind = random.nextInt(200);
         if (kind < 70) {
-            return add(book, amount, "id = " + id, (key, _) -> key == id);
+            return add(sql, amount, "id = " + id, (key, _) -> key == id);
         } else if (kind < 90) {
-            return add(book, amount, "owner = " + owner, (_, account) -> account.owner() == owner);
+            return add(sql, amount, "owner = " + owner, (_, account) -> account.owner() == owner);
         } else if (kind < 110) {
-            return select(book, "id IN (" + id + ", " + other + ")", (key, _) -> key == id || key == other);
+            return select(sql, "id IN (" + id + ", " + other + ")", (key, _) -> key == id || key == other);
         } else if (kind < 120) {
-            return select(book, "owner = " + owner, (_, account) -> account.owner() == owner);
+            return select(sql, "owner = " + owner, (_, account) -> account.owner() == owner);
         } else if (kind < 145) {
             String text = "INSERT INTO s.accounts VALUES (%d, %d, 0)".formatted(other, owner);
-            return step(book, text, ledger -> ledger.insert(other, new Account(owner, 0)));
+            return step(sql, text, ledger -> ledger.insert(other, new Account(owner, 0)));
         } else if (kind < 160) {
             String text = "UPDATE s.accounts SET owner = %d WHERE id = %d".formatted(owner, id);
             return step(
-                    book,
+                    sql,
                     text,
                     ledger -> ledger.update((key, _) -> key == id, account -> new Account(owner, account.balance())));
         } else if (kind < 170) {
             String text = "UPDATE s.accounts SET id = %d WHERE id = %d".formatted(other, id);
-            return step(book, text, ledger -> {
+            return step(sql, text, ledger -> {
                 Account moved = ledger.accounts.remove(id);
                 return moved == null ? 0 : ledger.insert(other, moved);
             });
         } else if (kind < 180) {
-            return delete(book, "id = " + other, (key, _) -> key == other);
+            return delete(sql, "id = " + other, (key, _) -> key == other);
         } else if (kind < 186) {
-            return delete(book, "owner = " + owner, (_, account) -> account.owner() == owner);
+            return delete(sql, "owner = " + owner, (_, account) -> account.owner() == owner);
         } else if (kind < 190) {
-            return select(book, "balance > " + (amount + 100), (_, account) -> account.balance() > amount + 100);
+            return select(sql, "balance > " + (amount + 100), (_, account) -> account.balance() > amount + 100);
         } else if (kind < 194) {
-            return add(book, amount, "id % 8 <> " + id % 8, (key, _) -> key % 8 != id % 8);
+            return add(sql, amount, "id % 8 <> " + id % 8, (key, _) -> key % 8 != id % 8);
         } else if (kind < 199) {
-            return load(book, random.nextInt(3) * (long) size, size);
+            return load(sql, random.nextInt(3) * (long) size, size);
         }
-        return step(book, "TRUNCATE s.accounts", ledger -> {
+        return step(sql, "TRUNCATE s.accounts", ledger -> {
             ledger.accounts.clear();
             return 0L;
         });
     }
 
-    /** A statement that changes every row. */
-    static Step wideStep(Book book) {
-        return add(book, 1, "id >= 0", (_, _) -> true);
-    }
-
-    static Step load(Book book, long first, int count) {
-        Operation load =
-                book.statements.load(book.table, first, first + count - 1, id -> new long[] {id, id % OWNERS, 0});
-        return new Step("COPY " + book.table + " from " + first, load, ledger -> {
+    static Step load(Statements sql, long first, int count) {
+        Operation load = sql.load("accounts", first, first + count - 1, id -> new long[] {id, id % OWNERS, 0});
+        return new Step("COPY from " + first, load, ledger -> {
             boolean allNew = LongStream.range(first, first + count)
-                    .allMatch(id -> ledger.of(book).insert(id, new Account(id % OWNERS, 0)) == 1);
+                    .allMatch(id -> ledger.insert(id, new Account(id % OWNERS, 0)) == 1);
             return allNew ? count : DUPLICATE_KEY;
         });
     }
@@ -127,29 +108,28 @@ final class Ledger {
         boolean test(long id, Account account);
     }
 
-    private static Step step(Book book, String text, Function<Ledger, Long> model) {
-        String own = text.replace("s.accounts", "s." + book.table);
-        return new Step(own, book.statements.operation(own), ledger -> model.apply(ledger.of(book)));
+    private static Step step(Statements sql, String text, Function<Ledger, Long> model) {
+        return new Step(text, sql.operation(text), model);
     }
 
-    private static Step add(Book book, long amount, String condition, Where where) {
+    private static Step add(Statements sql, long amount, String condition, Where where) {
         return step(
-                book,
+                sql,
                 "UPDATE s.accounts SET balance = balance + " + amount + " WHERE " + condition,
                 ledger -> ledger.update(where, account -> new Account(account.owner(), account.balance() + amount)));
     }
 
-    private static Step delete(Book book, String condition, Where where) {
-        return step(book, "DELETE FROM s.accounts WHERE " + condition, ledger -> {
+    private static Step delete(Statements sql, String condition, Where where) {
+        return step(sql, "DELETE FROM s.accounts WHERE " + condition, ledger -> {
             int before = ledger.accounts.size();
             ledger.accounts.entrySet().removeIf(row -> where.test(row.getKey(), row.getValue()));
             return (long) before - ledger.accounts.size();
         });
     }
 
-    private static Step select(Book book, String condition, Where where) {
+    private static Step select(Statements sql, String condition, Where where) {
         return step(
-                book,
+                sql,
                 "SELECT * FROM s.accounts WHERE " + condition,
                 ledger -> ledger.accounts.entrySet().stream()
                         .filter(row -> where.test(row.getKey(), row.getValue()))

@@ -10,9 +10,7 @@ import io.freshet.sim.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -41,18 +39,12 @@ class RandomFaultsTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void everyAnswerFitsOneSerialHistory(long seed) {
-        new Run(seed, 1).runAndCheck();
-    }
-
-    @ParameterizedTest
-    @MethodSource("seeds")
-    void soItDoesWhenLongTransactionsRunSideBySide(long seed) {
-        new Run(seed, Ledger.TABLES.size()).runAndCheck();
+        new Run(seed).runAndCheck();
     }
 
     @Test
     void aSeedReplaysExactly() {
-        assertThat(new Run(99, 1).runAndCheck()).isEqualTo(new Run(99, 1).runAndCheck());
+        assertThat(new Run(99).runAndCheck()).isEqualTo(new Run(99).runAndCheck());
     }
 
     /** A transaction, the digests that it was answered, and the newest position acknowledged before it began. */
@@ -61,19 +53,17 @@ class RandomFaultsTest {
     private static final class Run {
         private final SimulatedSource source;
         private final Simulation sim;
-        private final List<Ledger.Book> books;
         private final TreeMap<Long, Finished> committed = new TreeMap<>();
 
         private final List<Finished> positionless = new ArrayList<>();
 
         private final TreeMap<Long, Integer> contentsSeen = new TreeMap<>();
-        private final Set<String> filledVoters = new TreeSet<>();
         private long lastAcknowledged;
         private long lastMoment;
         private int busySessions;
         private boolean stopped;
 
-        Run(long seed, int tables) {
+        Run(long seed) {
             source = new SimulatedSource(
                     seed,
                     Ledger.SCHEMA,
@@ -86,21 +76,11 @@ class RandomFaultsTest {
                     "source.window_bytes",
                     seed % 2 == 0 ? 30_000 : 3_000_000);
             sim = source.sim;
-            books = Ledger.TABLES.stream()
-                    .limit(tables)
-                    .map(table -> new Ledger.Book(source.sql, table))
-                    .toList();
         }
 
         long runAndCheck() {
             sim.network().setWindow(8 << sim.random().nextInt(8, 18));
-            new Session(
-                            source.writer,
-                            books.stream()
-                                    .map(book -> Ledger.load(book, 0, ROWS))
-                                    .toList(),
-                            false)
-                    .proceed();
+            new Session(source.writer, List.of(Ledger.load(source.sql, 0, ROWS)), false).proceed();
             sim.runUntil(() -> lastAcknowledged == 1);
             SourceWriter second = SourceWriter.connect(sim.tool("other"), SimulatedSource.NAME);
             for (int i = 1; i < SESSIONS; i++) {
@@ -110,9 +90,6 @@ class RandomFaultsTest {
             Watcher watcher = new Watcher();
             List<String> nodes = new ArrayList<>(VOTERS);
             nodes.addAll(REPLICAS);
-            sim.afterEachEvent(() -> VOTERS.stream()
-                    .filter(voter -> sim.node(voter).disk().freeBytes() < 1 << 20)
-                    .forEach(filledVoters::add));
             FaultInjector faults = new FaultInjector(sim, nodes, List.of("client", "other"));
             faults.start(Duration.ofMillis(500));
             sim.runFor(Duration.ofSeconds(5));
@@ -179,21 +156,11 @@ class RandomFaultsTest {
 
         private void startSession(SourceWriter writer) {
             RandomGenerator random = sim.random();
-            int length = random.nextInt(books.size() == 1 ? 12 : 3) == 0 ? 12 : random.nextInt(1, 4);
-            Ledger.Book home = books.size() == 1 ? books.getFirst() : books.get(random.nextInt(books.size()));
-            List<Ledger.Step> steps =
-                    IntStream.range(0, length).mapToObj(_ -> randomStep(home)).toList();
+            int length = random.nextInt(12) == 0 ? 12 : random.nextInt(1, 4);
+            List<Ledger.Step> steps = IntStream.range(0, length)
+                    .mapToObj(_ -> Ledger.randomStep(source.sql, random, ROWS))
+                    .toList();
             new Session(writer, steps, random.nextBoolean()).proceed();
-        }
-
-        /** Where there are several tables, some statements stray to another, and more of them are wide. */
-        private Ledger.Step randomStep(Ledger.Book home) {
-            RandomGenerator random = sim.random();
-            return switch (books.size() == 1 ? -1 : random.nextInt(12)) {
-                case 0 -> Ledger.randomStep(books.get(random.nextInt(books.size())), random, ROWS);
-                case 1 -> Ledger.wideStep(home);
-                default -> Ledger.randomStep(home, random, ROWS);
-            };
         }
 
         /** One transaction, which starts another when it ends. */
@@ -262,12 +229,6 @@ class RandomFaultsTest {
                 if (SimulatedSource.state(failed).equals("57P03")) {
                     assertThat(failed.error().message()).startsWith("contact with");
                     assertThat(sim.elapsed().minus(commitSent)).isGreaterThan(Duration.ofSeconds(1));
-                    return;
-                }
-                if (books.size() > 1 && SimulatedSource.state(failed).equals("53100")) {
-                    assertThat(filledVoters)
-                            .as("voters whose disks were filled")
-                            .hasSizeGreaterThan(1);
                     return;
                 }
                 if (interactive) {

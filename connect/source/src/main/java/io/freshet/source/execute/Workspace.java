@@ -10,7 +10,6 @@ import io.freshet.storage.SpillingMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -44,11 +43,6 @@ public final class Workspace {
     /** Whether committing it takes no longer than a turn. */
     public boolean isSmall() {
         return loggedRows() <= MAX_SMALL_ROWS && loggedBytes() <= MAX_SMALL_BYTES;
-    }
-
-    /** Whether committing it in one go would take only a few turns' time. */
-    public boolean isModest() {
-        return loggedRows() <= 4 * MAX_SMALL_ROWS && loggedBytes() <= 2 * MAX_SMALL_BYTES;
     }
 
     /** Whether it loads rows of a backup. */
@@ -161,10 +155,6 @@ public final class Workspace {
     /** Whether any statement so far was about this table. */
     public boolean uses(long tableId) {
         return find(tableId) != null;
-    }
-
-    public void forEachTableId(LongConsumer visitor) {
-        tables.forEach(work -> visitor.accept(work.table().id()));
     }
 
     public boolean usesAny(LongPredicate tableIds) {
