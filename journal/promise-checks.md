@@ -41,11 +41,12 @@ It also tried the promises that changed, with scripts of its own. [What it found
 | P67, P68, P70 | Names that move in seven ways. Slots without a limit, through `ALTER SOURCE`, an export and a restore |
 | P111 | 128 random builds of models beside PostgreSQL, and 14 kinds of change between a cascade and the next `CREATE` |
 | P115, P120 | 82 rounds on 11 tables with foreign keys or unique columns, under stops, crashes of the target and a paused gateway |
+| P116 | A default consumer after aborts in a first load, of inserts and deletes, and at `DROP SINK`, at `6ddcba0a` |
 | P123 to P125 | A loaded 0.4.1 with PostgreSQL sources and both kinds of sink: forward, back, forward and raised. A recursion that it had damaged came out right. |
 | P161 | Changed defaults beside PostgreSQL, with a cut-off gateway, a restart and a restore |
 | P165 | 25 jobs of outside tools. dbt could not be installed. |
 
-Not checked: what P8 says of gateways, P116's default consumer, P68's restored memory, and anything after `4875dea1`.
+Not checked: what P8 says of gateways, and P68's restored memory. Of the checker's faults, only `postgres/shared-target` ran on code after `4875dea1`.
 
 ## Since 0.4.0
 
