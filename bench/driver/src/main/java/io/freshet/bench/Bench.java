@@ -18,12 +18,12 @@ import io.freshet.bench.scenario.Scenario;
 import io.freshet.bench.scenario.Stage;
 import io.freshet.bench.verify.Findings;
 import io.freshet.bench.verify.History;
+import io.freshet.bench.verify.KeptSamples;
 import io.freshet.bench.verify.Oracle;
 import io.freshet.bench.verify.Sample;
 import io.freshet.core.Frontier;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -44,7 +44,6 @@ public final class Bench {
      * @param checkEvery the oracle recomputes one sample in this many
      * @param writeThrough the gateways that take the commits, or none for all of them
      * @param readThrough the gateways that take the subscribers and reads, or none for all the others
-     * @param relays those that hold the clients' sockets, or none if this process does
      * @param losing the hosts that somebody else will take away during the run
      * @param losingFor how long the load goes on after the measured time, for that
      * @param heavyViews how many {@link HeavyViews} to add once the load has begun
@@ -58,7 +57,6 @@ public final class Bench {
             int checkEvery,
             List<String> writeThrough,
             List<String> readThrough,
-            List<InetSocketAddress> relays,
             List<String> losing,
             Duration losingFor,
             int heavyViews,
@@ -90,12 +88,12 @@ public final class Bench {
 
     /** Runs on an empty cluster. {@code beforeRecomputing} may stop it, to leave the oracle the machine's memory. */
     public Report run(Path scratch, Runnable beforeRecomputing) throws IOException, SQLException {
-        History history = new History(scratch);
+        History history = new History(scratch, options.load().copy());
         Lumen lumen;
         Timeline timeline;
         Primaries primaries = gateways.primaries();
         try (BorrowedRows borrowed = new BorrowedRows(gateways, options.load().copy(), history)) {
-            lumen = Lumen.prepare(gateways, options.relays(), options.load(), history, false, out);
+            lumen = Lumen.prepare(gateways, options.load(), history, false, out);
             timeline = drive(lumen, primaries);
             borrowed.catchUp();
         }
@@ -103,8 +101,17 @@ public final class Bench {
         if (primaries != null) {
             primaries.findPositions(lumen.run(), history, options.load().workload());
         }
-        verify(history, lumen.run().findings());
-        return new Report(options, lumen, timeline, primaries);
+        Findings findings = lumen.run().findings();
+        findings.thin(options.checkEvery());
+        Load load = options.load();
+        List<Sample> shared = findings.take(load.copy()::shares);
+        if (load.copy().ofOneFirm()) {
+            KeptSamples.write(history, shared);
+        }
+        List<Workload.View> views = Stream.concat(load.copy().views(load.workload()).stream(), heavyViews().stream())
+                .toList();
+        judge(load.workload(), List.of(history), views, findings, out);
+        return new Report(options, lumen, timeline, primaries, shared.size());
     }
 
     private Timeline drive(Lumen lumen, @Nullable Primaries primaries) throws IOException, SQLException {
@@ -228,14 +235,13 @@ public final class Bench {
         }
     }
 
-    private void verify(History history, Findings findings) throws SQLException {
-        findings.thin(options.checkEvery());
+    /** Recomputes each of the findings' samples, and adds those that are wrong. */
+    static void judge(
+            Workload workload, List<History> histories, List<Workload.View> views, Findings findings, PrintWriter out)
+            throws SQLException {
         List<Sample> samples = findings.samples();
         Progress progress = new Progress(out, "Recomputing %,d answers with DuckDB", samples.size());
-        Load load = options.load();
-        List<Workload.View> views = Stream.concat(load.copy().views(load.workload()).stream(), heavyViews().stream())
-                .toList();
-        try (Oracle oracle = new Oracle(load.workload(), load.copy(), views, history)) {
+        try (Oracle oracle = new Oracle(workload, views, histories)) {
             Parallel.map(samples, Parallel.clientThreads(), (_, sample) -> {
                         Optional<String> difference = oracle.judge(sample);
                         progress.advance(1);

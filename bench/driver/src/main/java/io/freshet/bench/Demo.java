@@ -30,7 +30,7 @@ public final class Demo implements AutoCloseable {
         this.cluster = cluster;
         this.gateways = WIDEST.route(cluster, List.of(), List.of());
         this.load = load;
-        this.lumen = Lumen.prepare(gateways, List.of(), load, null, true, out);
+        this.lumen = Lumen.prepare(gateways, load, null, true, out);
         lumen.start(new SplittableRandom(load.seed()), Duration.ZERO, out);
         lumen.run().meters().tick();
     }

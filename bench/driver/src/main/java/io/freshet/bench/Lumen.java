@@ -14,10 +14,8 @@ import io.freshet.bench.measure.Meters;
 import io.freshet.bench.traffic.Commits;
 import io.freshet.bench.verify.Findings;
 import io.freshet.bench.verify.History;
-import io.freshet.bench.wire.Relays;
 import io.freshet.core.Frontier;
 import java.io.PrintWriter;
-import java.net.InetSocketAddress;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -33,16 +31,11 @@ public record Lumen(Run run, Commits traffic, Writers writers, Dispatchers dispa
 
     public static Lumen prepare(Gateways gateways, Load load, @Nullable History history, PrintWriter out)
             throws SQLException {
-        return prepare(gateways, List.of(), load, history, false, out);
+        return prepare(gateways, load, history, false, out);
     }
 
     static Lumen prepare(
-            Gateways gateways,
-            List<InetSocketAddress> relays,
-            Load load,
-            @Nullable History history,
-            boolean viewsMayChange,
-            PrintWriter out)
+            Gateways gateways, Load load, @Nullable History history, boolean viewsMayChange, PrintWriter out)
             throws SQLException {
         Supervisor supervisor = new Supervisor();
         Setup setup = new Setup(gateways, supervisor, load.copy());
@@ -54,9 +47,19 @@ public record Lumen(Run run, Commits traffic, Writers writers, Dispatchers dispa
         OtherCopies others = new OtherCopies(gateways, supervisor, load.copy());
         others.meetAt("loaded");
 
+        boolean isFirst = load.copy().number() == 1;
+        if (load.copy().ofOneFirm()) {
+            if (isFirst) {
+                setup.createUnions();
+            }
+            others.meetAt("united");
+        }
         List<Workload.View> views = load.copy().views(load.workload());
-        Progress filling = new Progress(out, "Creating and filling %,d views", views.size());
-        setup.fillViews(views, loaded, filling);
+        List<Workload.View> own = views.stream()
+                .filter(view -> isFirst || !load.copy().shares(view.name()))
+                .toList();
+        Progress filling = new Progress(out, "Creating and filling %,d views", own.size());
+        setup.fillViews(own, loaded, filling);
         double fillSeconds = filling.finish();
         others.meetAt("filled");
 
@@ -69,14 +72,11 @@ public record Lumen(Run run, Commits traffic, Writers writers, Dispatchers dispa
                 viewsMayChange);
         Commits traffic = Commits.on(data);
         int subscribers = load.dispatchers(views.size());
-        Gateways timed = relays.isEmpty()
-                ? gateways
-                : gateways.through(new Relays(relays, run.meters().relayRoundTrips(), supervisor::fail));
         return new Lumen(
                 run,
                 traffic,
-                new Writers(run, traffic, timed, load.rate()),
-                new Dispatchers(run, timed, load.workload(), subscribers),
+                new Writers(run, traffic, gateways, load.rate()),
+                new Dispatchers(run, gateways, load.workload(), subscribers),
                 new Preparation(data.rowCount(), views.size(), subscribers, loadSeconds, fillSeconds));
     }
 

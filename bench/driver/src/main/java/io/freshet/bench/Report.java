@@ -1,10 +1,13 @@
 package io.freshet.bench;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.freshet.bench.data.Copy;
 import io.freshet.bench.drive.BenchException;
 import io.freshet.bench.drive.Primaries;
+import io.freshet.bench.drive.Run;
 import io.freshet.bench.measure.Cost;
 import io.freshet.bench.measure.Freshness;
 import io.freshet.bench.measure.Insides;
@@ -12,25 +15,54 @@ import io.freshet.bench.measure.Meters;
 import io.freshet.bench.measure.Percentiles;
 import io.freshet.bench.verify.Findings;
 import io.freshet.bench.verify.Sample;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The result of a run, as named values that docs/reference/benchmark.md describes. A run with a wrong answer has no figures. */
 public final class Report {
-    private final Map<String, @Nullable Object> values = new LinkedHashMap<>();
-    private final List<String> wrongAnswers;
-    private final Timeline timeline;
+    private static final String FILE = "report.json";
+    private static final String VOID = "void";
+    private static final String TO_MERGE = "answers_to_merge";
+    private static final ObjectMapper JSON = new ObjectMapper()
+            .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
-    Report(Bench.Options options, Lumen lumen, Timeline timeline, @Nullable Primaries primaries) {
-        this.wrongAnswers = new ArrayList<>(lumen.run().findings().examples());
+    /** What a driver leaves for {@link Merge}. */
+    private record Kept(
+            Copy copy, Map<String, @Nullable Object> values, Set<String> figures, List<String> wrongAnswers) {}
+
+    private final Map<String, @Nullable Object> values = new LinkedHashMap<>();
+
+    /** The names of the values that a wrong answer takes away. */
+    private final Set<String> figures = new HashSet<>();
+
+    private final Copy copy;
+    private final List<String> wrongAnswers;
+    private @Nullable Timeline timeline;
+
+    private Report(Copy copy, List<String> wrongAnswers) {
+        this.copy = copy;
+        this.wrongAnswers = new ArrayList<>(wrongAnswers);
+    }
+
+    /** @param toMerge how many samples are left for {@link Merge} to judge */
+    Report(Bench.Options options, Lumen lumen, Timeline timeline, @Nullable Primaries primaries, int toMerge) {
+        this(options.load().copy(), lumen.run().findings().examples());
         this.timeline = timeline;
         Meters meters = lumen.run().meters();
+        values.put(VOID, meters.lateness().whyVoid().orElse(null));
         addSetup(options, lumen.preparation(), meters.window().seconds());
         values.put("postgres", primaries == null ? null : primaries.withHold() ? "with the hold" : "read twice");
         if (options.heavyViews() > 0) {
@@ -38,6 +70,9 @@ public final class Report {
             values.put("subscribers", lumen.dispatchers().count());
         }
         addChecks(lumen.run().findings());
+        if (copy.ofOneFirm()) {
+            values.put(TO_MERGE, toMerge);
+        }
         figure("load_s", lumen.preparation().loadSeconds());
         figure("fill_s", lumen.preparation().fillSeconds());
         figure("warm_up_s", timeline.warmUpSeconds());
@@ -60,14 +95,7 @@ public final class Report {
             addPercentiles("sink_freshness", meters.sinks().ofChanges());
             figure("sink_progress_p99_ms", meters.sinks().ofProgress().p99());
         }
-        figure("commits_per_s", meters.commits().perSecond());
-        addPercentiles("commit", meters.commits().takeTotal());
-        figure(
-                "commit_send_delay_p99_ms",
-                measured("commit_send_delay", meters.sendDelay().takeTotal()).p99());
-        if (!options.relays().isEmpty()) {
-            addPercentiles("relay_round_trip", meters.relayRoundTrips().takeTotal());
-        }
+        addCommits(meters);
         figure("commit_retries", lumen.writers().retries());
         figure("commit_unknown_outcomes", lumen.writers().unknownOutcomes());
         figure("reads_per_s", meters.reads().perSecond());
@@ -79,12 +107,62 @@ public final class Report {
         addCost(timeline.cost(), meters.window().seconds());
     }
 
+    static Report ofStub(Load load, Run run) {
+        Report report = new Report(load.copy(), run.findings().examples());
+        report.values.put(VOID, run.meters().lateness().whyVoid().orElse(null));
+        report.values.put("seed", load.seed());
+        report.values.put("scale", load.scale());
+        report.values.put("rate", load.rate());
+        report.values.put("seconds", Math.round(run.meters().window().seconds()));
+        report.values.put("wrong", run.findings().wrongCount());
+        report.addCommits(run.meters());
+        return report;
+    }
+
+    static Report read(Path folder) throws IOException {
+        Path file = folder.resolve(FILE);
+        if (!Files.isRegularFile(file)) {
+            throw new BenchException(
+                    folder + " has no " + FILE + ", so it is not the record of a driver that has ended");
+        }
+        Kept kept = JSON.readValue(file.toFile(), Kept.class);
+        Report report = new Report(kept.copy, kept.wrongAnswers);
+        report.values.putAll(kept.values);
+        report.figures.addAll(kept.figures);
+        return report;
+    }
+
+    public void write(Path folder) throws IOException {
+        JSON.writeValue(folder.resolve(FILE).toFile(), new Kept(copy, values, figures, wrongAnswers));
+    }
+
+    Copy copy() {
+        return copy;
+    }
+
     /** One report for all the copies of a workload: their counts added up, and the worst of each other number. */
-    public Report with(Report other) {
+    Report with(Report other) {
         wrongAnswers.addAll(other.wrongAnswers);
+        Optional<String> whyVoid = whyVoid().or(other::whyVoid);
         values.replaceAll((name, own) -> combine(name, own, other.values.get(name)));
+        values.put(VOID, whyVoid.orElse(null));
         values.remove("copy");
         return this;
+    }
+
+    /** Counts the answers that all the drivers' histories have judged together. */
+    void addFirmWide(Findings findings) {
+        values.remove(TO_MERGE);
+        addChecks(findings);
+        wrongAnswers.addAll(findings.examples());
+        if (!wrongAnswers.isEmpty()) {
+            figures.forEach(name -> values.put(name, null));
+        }
+    }
+
+    /** Why the figures say nothing of the cluster, if that is so. */
+    public Optional<String> whyVoid() {
+        return Optional.ofNullable((String) values.get(VOID));
     }
 
     private static @Nullable Object combine(String name, @Nullable Object own, @Nullable Object other) {
@@ -108,14 +186,12 @@ public final class Report {
     public String json() {
         Map<String, @Nullable Object> all = new LinkedHashMap<>(values);
         all.put("wrong_answers", wrongAnswers);
-        if (!timeline.events().isEmpty()) {
+        if (timeline != null && !timeline.events().isEmpty()) {
             all.put("events", timeline.events());
             all.put("timeline", wrongAnswers.isEmpty() ? timeline.seconds() : null);
         }
         try {
-            return new ObjectMapper()
-                    .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-                    .writeValueAsString(all);
+            return JSON.writeValueAsString(all);
         } catch (JsonProcessingException e) {
             throw new UncheckedIOException(e);
         }
@@ -134,6 +210,7 @@ public final class Report {
         values.put("scenario", options.scenario().toString());
         if (!options.load().copy().isAlone()) {
             values.put("copies", options.load().copy().count());
+            values.put("one_firm", copy.ofOneFirm());
             values.put("copy", options.load().copy().number());
         }
         values.put("seed", options.load().seed());
@@ -148,11 +225,25 @@ public final class Report {
     private void addChecks(Findings findings) {
         Map<Sample.Origin, Long> checked =
                 findings.samples().stream().collect(Collectors.groupingBy(Sample::origin, Collectors.counting()));
-        values.put("views_checked", checked.getOrDefault(Sample.Origin.WHOLE_VIEW, 0L));
-        values.put("reads_checked", checked.getOrDefault(Sample.Origin.READ, 0L));
-        values.put("subscriber_sums_checked", checked.getOrDefault(Sample.Origin.SUBSCRIBER, 0L));
-        values.put("wrong", findings.wrongCount());
-        values.put("phantoms", findings.phantomCount());
+        count("views_checked", checked.getOrDefault(Sample.Origin.WHOLE_VIEW, 0L));
+        count("reads_checked", checked.getOrDefault(Sample.Origin.READ, 0L));
+        count("subscriber_sums_checked", checked.getOrDefault(Sample.Origin.SUBSCRIBER, 0L));
+        count("wrong", findings.wrongCount());
+        count("phantoms", findings.phantomCount());
+    }
+
+    private void count(String name, long more) {
+        values.put(name, values.get(name) instanceof Number before ? before.longValue() + more : more);
+    }
+
+    private void addCommits(Meters meters) {
+        figure("commits_per_s", meters.commits().perSecond());
+        addPercentiles("commit", meters.commits().takeTotal());
+        figure(
+                "commit_send_delay_p99_ms",
+                measured("commit_send_delay", meters.sendDelay().takeTotal()).p99());
+        figure("driver_late_p99_ms", meters.lateness().p99Millis());
+        figure("driver_busiest_loop_share", meters.lateness().busiestShare());
     }
 
     private void addFreshness(Freshness freshness, boolean hasOthers) {
@@ -203,6 +294,7 @@ public final class Report {
     }
 
     private void figure(String name, Object value) {
+        figures.add(name);
         values.put(name, wrongAnswers.isEmpty() ? value : null);
     }
 

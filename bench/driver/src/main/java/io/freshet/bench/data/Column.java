@@ -105,6 +105,13 @@ public enum Column {
     RATING_TRACK_ID(Table.RATINGS, 2, Format.INTEGER),
     RATING_STARS(Table.RATINGS, 3, Format.INTEGER);
 
+    /** What a column says of which part of a {@link Firm} its row is in. */
+    enum Role {
+        IDENTITY,
+        REGION,
+        OTHER
+    }
+
     private static final Map<Table, List<Column>> BY_TABLE = Arrays.stream(values())
             .collect(Collectors.groupingBy(
                     Column::table, () -> new EnumMap<>(Table.class), Collectors.toUnmodifiableList()));
@@ -112,11 +119,15 @@ public enum Column {
     private final Table table;
     private final int index;
     private final Format format;
+    private final Role role;
 
     Column(Table table, int index, Format format) {
         this.table = table;
         this.index = index;
         this.format = format;
+        this.role = name().matches(".*_(ID|NAME|DEPOT)")
+                ? Role.IDENTITY
+                : name().endsWith("_REGION") ? Role.REGION : Role.OTHER;
     }
 
     static List<Column> of(Table table) {
@@ -134,6 +145,10 @@ public enum Column {
 
     public Format format() {
         return format;
+    }
+
+    Role role() {
+        return role;
     }
 
     public String sqlName() {

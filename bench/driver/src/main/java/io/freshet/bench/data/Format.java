@@ -26,7 +26,7 @@ public interface Format {
     Format BOOLEAN = oneOf("f", "t");
 
     /** 0 is {@code r01}. */
-    Format REGION = (region, out) -> appendTwoDigits(region + 1, out.append('r'));
+    Format REGION = (region, out) -> out.append(region < 9 ? "r0" : "r").append(region + 1);
 
     Format COUNTRY = oneOf("us br in de gb mx fr jp es it ca au nl se pl ar ng id tr kr".split(" ", -1));
 

@@ -64,10 +64,10 @@ public final class Rows {
     }
 
     /** The rows in slots {@code from} (inclusive) to {@code to}, in COPY's text format. */
-    public String copyText(int from, int to) {
+    public String copyText(int from, int to, Copy copy) {
         StringBuilder text = new StringBuilder();
         for (int slot = from; slot < to; slot++) {
-            table.appendLine(row(slot), text);
+            table.appendLine(row(slot), copy, text);
         }
         return text.toString();
     }

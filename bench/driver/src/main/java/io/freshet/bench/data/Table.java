@@ -54,12 +54,17 @@ public enum Table {
 
     /** Appends a row as one line of COPY's text format. */
     public void appendLine(int[] row, StringBuilder out) {
+        appendLine(row, Copy.ALONE, out);
+    }
+
+    /** The same, with the values that a copy gives it. */
+    public void appendLine(int[] row, Copy copy, StringBuilder out) {
         for (Column column : columns()) {
             int value = row[column.index()];
             if (value == Format.NULL) {
                 out.append("\\N");
             } else {
-                column.format().append(value, out);
+                copy.append(column, value, out);
             }
             out.append('\t');
         }

@@ -42,7 +42,7 @@ public final class BorrowedRows implements AutoCloseable {
 
     /** Reads the log up to its head. */
     public synchronized void catchUp() throws SQLException {
-        if (copy.isAlone()) {
+        if (!copy.borrows()) {
             return;
         }
         String source = copy.next().source(Copy.BORROWED.source());

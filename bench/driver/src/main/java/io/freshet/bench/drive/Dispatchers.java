@@ -1,5 +1,6 @@
 package io.freshet.bench.drive;
 
+import io.freshet.bench.data.Firm;
 import io.freshet.bench.data.Workload;
 import io.freshet.bench.measure.Meters;
 import io.freshet.bench.verify.History;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.postgresql.PGConnection;
@@ -36,6 +38,10 @@ public final class Dispatchers implements AutoCloseable {
     private static final Duration START_LIMIT = Duration.ofMinutes(2);
     private static final Duration RESTART_LIMIT = Duration.ofMinutes(10);
     private static final int SAMPLED_READS = 300;
+    private static final int POPULAR_ONE_IN = 4;
+
+    /** The popular view's subscribers are spread over the loops in groups of this size. */
+    private static final int POPULAR_AUDIENCE = 100;
 
     private final Run run;
     private final Gateways gateways;
@@ -43,7 +49,7 @@ public final class Dispatchers implements AutoCloseable {
     private final List<String> views;
     private final int count;
     private final Loops subscriberLoops;
-    private final Loops readerLoop = new Loops("reader", 1);
+    private final Loops readerLoop;
     private final List<Audience> audiences = new ArrayList<>();
     private final List<Desk> desks = new ArrayList<>();
 
@@ -55,12 +61,23 @@ public final class Dispatchers implements AutoCloseable {
         this.views = new ArrayList<>(
                 run.copy().views(workload).stream().map(Workload.View::name).toList());
         this.count = count;
-        this.subscriberLoops = new Loops("subscriber", Math.ceilDiv(count, SUBSCRIBERS_PER_LOOP));
+        this.subscriberLoops = LoopWatch.watched(
+                "subscriber",
+                Math.ceilDiv(count, SUBSCRIBERS_PER_LOOP),
+                run.meters().lateness());
+        this.readerLoop = LoopWatch.watched("reader", 1, run.meters().lateness());
     }
 
     /** Returns when every subscriber has its first frontier. */
     public void subscribe(SplittableRandom random, Progress progress) {
-        subscribe(drawDesks(views, count, random), random, progress);
+        int popular = run.copy().ofOneFirm() ? Math.min(count / POPULAR_ONE_IN, count - views.size()) : 0;
+        List<List<Desk>> byView = new ArrayList<>(drawDesks(views, count - popular, random));
+        if (popular > 0) {
+            drawDesks(List.of(Firm.POPULAR_VIEW), popular, random).getFirst().stream()
+                    .gather(Gatherers.windowFixed(POPULAR_AUDIENCE))
+                    .forEach(byView::add);
+        }
+        subscribe(byView, random, progress);
     }
 
     /** Gives some more views as many subscribers each as the workload's own have. */
@@ -93,7 +110,7 @@ public final class Dispatchers implements AutoCloseable {
         EventLoop loop = readerLoop.all().getFirst();
         Readers readers =
                 new Readers(run, gateways, loop, List.copyOf(desks), random.split(), window.toNanos() / SAMPLED_READS);
-        new Pacer(loop, random.split(), readers, run.supervisor()).start();
+        new Pacer(loop, random.split(), readers, run).start();
     }
 
     /** Keeps the sum of one subscriber of each view for the oracle, at a random time within a period from now. */

@@ -1,24 +1,26 @@
 package io.freshet.bench.drive;
 
+import io.freshet.bench.data.Copy;
 import io.freshet.bench.data.Source;
 import io.freshet.bench.wire.Endpoint;
-import io.freshet.bench.wire.Relays;
+import io.freshet.bench.wire.Pool;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Which gateways the clients use. */
 public final class Gateways {
     /** After this, a subscriber leaves a gateway whose machine is gone. */
     public static final Duration SILENCE = Duration.ofMillis(1500);
+
+    /** After this, a request is given up if a machine may be gone. The kernel would take 15 s to notice. */
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
     private final List<Endpoint> shared;
     private final Map<Source, List<Endpoint>> dedicated;
@@ -56,15 +58,6 @@ public final class Gateways {
         return new Gateways(shared, dedicated, silence, theirs, failed);
     }
 
-    /** The same gateways, reached through relays. */
-    public Gateways through(Relays relays) {
-        UnaryOperator<List<Endpoint>> relayed = direct ->
-                direct.stream().map(gateway -> gateway.through(relays)).toList();
-        Map<Source, List<Endpoint>> forWriters = new HashMap<>(dedicated);
-        forWriters.replaceAll((_, direct) -> relayed.apply(direct));
-        return new Gateways(relayed.apply(shared), forWriters, silence, primaries, failed);
-    }
-
     /** The same gateways, if somebody else is going to cut off or destroy the machines with these hosts. */
     public Gateways losing(List<String> hosts) {
         shared.stream().filter(gateway -> hosts.contains(gateway.host())).forEach(this::aboutToFail);
@@ -99,6 +92,16 @@ public final class Gateways {
 
     Optional<Duration> silence() {
         return Optional.ofNullable(silence);
+    }
+
+    /**
+     * For a pool of this size at first. A lone driver's pools stay so, as an application's would, and as they were for every published
+     * figure. Among many drivers, a pool that stayed full would hide the load that the run is about.
+     */
+    Pool.Limits limits(Copy copy, int size, int mostSize) {
+        return copy.isAlone()
+                ? new Pool.Limits(size, size, null)
+                : new Pool.Limits(size, Math.max(size, mostSize), silence == null ? null : REQUEST_TIMEOUT);
     }
 
     List<Endpoint> forWriters(Source source) {

@@ -1,6 +1,7 @@
 package io.freshet.bench.drive;
 
 import io.freshet.bench.measure.Clock;
+import io.freshet.bench.measure.Lateness;
 import io.freshet.bench.wire.Loops;
 import io.netty.channel.EventLoop;
 import java.util.random.RandomGenerator;
@@ -31,14 +32,20 @@ final class Pacer {
     private final RandomGenerator random;
     private final Load load;
     private final Runnable turn;
+    private final Lateness.Part lateness;
     private long nextDue;
+
+    /** Whether it has yet to catch up since the server made too many requests wait. That is no fault of the driver's. */
+    private boolean isHeldBack;
+
     private boolean stopped;
 
-    Pacer(EventLoop loop, RandomGenerator random, Load load, Supervisor supervisor) {
+    Pacer(EventLoop loop, RandomGenerator random, Load load, Run run) {
         this.loop = loop;
         this.random = random;
         this.load = load;
-        this.turn = supervisor.watched(this::sendWhatIsDue);
+        this.lateness = run.meters().lateness().part("a schedule of requests");
+        this.turn = run.supervisor().watched(this::sendWhatIsDue);
     }
 
     void start() {
@@ -64,9 +71,22 @@ final class Pacer {
         }
         long now = Clock.now();
         double meanGap = Clock.SECOND / load.perSecond();
-        for (int sent = 0; nextDue <= now && sent < MAX_PER_TURN && !load.isFull() && load.send(nextDue); sent++) {
+        for (int sent = 0; nextDue <= now && sent < MAX_PER_TURN && trySend(now); sent++) {
             nextDue += (long) (random.nextExponential() * meanGap);
         }
+        isHeldBack &= nextDue <= now;
         Loops.later(loop, Math.max(MIN_SLEEP, nextDue - Clock.now()), turn);
+    }
+
+    private boolean trySend(long now) {
+        if (load.isFull()) {
+            isHeldBack = true;
+            return false;
+        }
+        boolean sent = load.send(nextDue);
+        if (sent && !isHeldBack) {
+            lateness.did(nextDue, now);
+        }
+        return sent;
     }
 }

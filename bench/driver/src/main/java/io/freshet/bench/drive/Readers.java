@@ -20,6 +20,7 @@ final class Readers implements Pacer.Load {
     /** Each dispatcher reads once in five seconds. */
     private static final double READS_PER_DESK = 0.2;
 
+    private static final int MOST_GROWTH = 3;
     private static final int MAX_BACKLOG = 100_000;
     private static final long RETRY_NANOS = 10 * Clock.MILLISECOND;
 
@@ -43,7 +44,9 @@ final class Readers implements Pacer.Load {
         this.desks = desks;
         this.random = random;
         this.sampleInterval = sampleInterval;
-        this.pool = new Pool(loop, gateways.shared(), Math.max(32, desks.size() / 50), run.supervisor()::fail);
+        int size = Math.max(32, desks.size() / 50);
+        this.pool = new Pool(
+                loop, gateways.shared(), gateways.limits(run.copy(), size, MOST_GROWTH * size), run.supervisor()::fail);
     }
 
     @Override

@@ -175,7 +175,7 @@ final class Settler implements AutoCloseable {
         for (Case each : open) {
             Change change = each.doubt().commit().changes().getFirst();
             StringBuilder row = new StringBuilder();
-            change.table().appendLine(change.row(), row);
+            change.table().appendLine(change.row(), run.copy(), row);
             String sent = describe(change.table(), change.isDelete(), row.toString());
             Long position = logged.get(sent);
             if (position != null && acks.timeOf(position) == Clock.NEVER) {

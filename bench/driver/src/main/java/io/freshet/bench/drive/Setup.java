@@ -2,6 +2,7 @@ package io.freshet.bench.drive;
 
 import io.freshet.bench.data.Copy;
 import io.freshet.bench.data.Dataset;
+import io.freshet.bench.data.Firm;
 import io.freshet.bench.data.Rows;
 import io.freshet.bench.data.Table;
 import io.freshet.bench.data.Workload;
@@ -69,7 +70,7 @@ public final class Setup {
         Primaries primaries = gateways.primaries();
         return Parallel.map(pieces(data), Parallel.clientThreads(), (turn, piece) -> {
                     Table table = piece.rows().table();
-                    String lines = piece.rows().copyText(piece.from(), piece.to());
+                    String lines = piece.rows().copyText(piece.from(), piece.to(), copy);
                     if (history != null) {
                         history.loaded(table, lines);
                     }
@@ -82,6 +83,16 @@ public final class Setup {
                 })
                 .stream()
                 .reduce(Frontier.EMPTY, Frontier::join);
+    }
+
+    /** Once every copy of a firm has its tables, the first makes their unions. */
+    public void createUnions() throws SQLException {
+        try (Connection connection = gateways.pick(0).connect();
+                Statement sql = connection.createStatement()) {
+            for (Workload.View union : Firm.unions(copy.all())) {
+                sql.execute("CREATE VIEW " + union.name() + " AS " + union.query());
+            }
+        }
     }
 
     /** Creates the views in one transaction, and returns when all hold the load and have their standbys. */

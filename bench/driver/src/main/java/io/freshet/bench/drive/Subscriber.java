@@ -6,9 +6,9 @@ import io.freshet.bench.measure.Clock;
 import io.freshet.bench.verify.Bag;
 import io.freshet.bench.verify.Filter;
 import io.freshet.bench.verify.Sample;
+import io.freshet.bench.wire.Backoff;
 import io.freshet.bench.wire.Loops;
 import io.freshet.bench.wire.PgConnection;
-import io.freshet.bench.wire.Pool;
 import io.freshet.bench.wire.ServerError;
 import io.freshet.core.Frontier;
 import io.netty.buffer.ByteBuf;
@@ -32,6 +32,7 @@ final class Subscriber implements PgConnection.Listener {
     /** Sums the lines for the oracle, if this subscriber is one of the sample. */
     private final @Nullable Sum sum;
 
+    private final Backoff backoff = new Backoff();
     private final Failover route;
     private int gateway;
     private @Nullable PgConnection connection;
@@ -156,7 +157,7 @@ final class Subscriber implements PgConnection.Listener {
         }
         gateway = route.next();
         audience.reconnecting();
-        Loops.later(audience.loop(), Pool.RECONNECT_NANOS, this::connect);
+        Loops.later(audience.loop(), backoff.nextNanos(), this::connect);
     }
 
     @Override
@@ -207,6 +208,7 @@ final class Subscriber implements PgConnection.Listener {
             sum.closed().addAll(sum.open(), 1);
             sum.open().clear();
         }
+        backoff.reset();
         frontier = next;
         canResume = true;
         hasRows = false;

@@ -48,6 +48,8 @@ public final class Writers implements AutoCloseable {
     /** There are connections enough for every commit to take this long before any has to queue. */
     private static final double ROOM_SECONDS = 0.1;
 
+    private static final double MOST_ROOM_SECONDS = 0.4;
+
     /** With 12,000 subscribers, this stays under the common limit of open files. A process that may open more has more. */
     private static final int USUAL_CONNECTIONS = 4000;
 
@@ -93,7 +95,8 @@ public final class Writers implements AutoCloseable {
         this.toPostgres = gateways.primaries() != null;
         this.positionOfLastCommit = positions;
         this.settler = new Settler(run, gateways, traffic.workload().sources());
-        this.loops = new Loops("writer", Math.ceilDiv(rate, RATE_PER_LOOP));
+        this.loops = LoopWatch.watched(
+                "writer", Math.ceilDiv(rate, RATE_PER_LOOP), run.meters().lateness());
     }
 
     public void start(SplittableRandom random) {
@@ -144,7 +147,7 @@ public final class Writers implements AutoCloseable {
         for (int left = shipments; left > 0; left -= BULK_PIECE) {
             int count = Math.min(left, BULK_PIECE);
             pieces.add(shared.inTurn(() -> book.apply(count)));
-            pieces.getLast().changes().forEach(change -> Table.SHIPMENTS.appendLine(change.row(), lines));
+            pieces.getLast().changes().forEach(change -> Table.SHIPMENTS.appendLine(change.row(), run.copy(), lines));
         }
         try (Connection connection = gateways.pick(0).connect()) {
             recordBulk(pieces, Setup.copy(connection, run.copy().table(Table.SHIPMENTS), lines.toString()));
@@ -256,15 +259,21 @@ public final class Writers implements AutoCloseable {
 
         Lane(EventLoop loop, SplittableRandom random) {
             this.loop = loop;
-            this.pacer = new Pacer(loop, random, this, run.supervisor());
-            traffic.workload().sources().forEach(source -> {
-                double wanted = Math.min(rate * ROOM_SECONDS, mostConnections()) * source.share();
-                int size = Math.max(
-                        4,
-                        (int) (toPostgres ? Math.min(wanted, Primaries.MOST_CONNECTIONS) : wanted)
-                                / loops.all().size());
-                pools.put(source, new Pool(loop, gateways.forWriters(source), size, run.supervisor()::fail));
-            });
+            this.pacer = new Pacer(loop, random, this, run);
+            for (Source source : traffic.workload().sources()) {
+                Pool.Limits limits = gateways.limits(
+                        run.copy(), connections(source, ROOM_SECONDS), connections(source, MOST_ROOM_SECONDS));
+                pools.put(source, new Pool(loop, gateways.forWriters(source), limits, run.supervisor()::fail));
+            }
+        }
+
+        /** This loop's part of those that let each of the source's commits take so long. */
+        private int connections(Source source, double seconds) {
+            double wanted = Math.min(rate * seconds, mostConnections()) * source.share();
+            return Math.max(
+                    4,
+                    (int) (toPostgres ? Math.min(wanted, Primaries.MOST_CONNECTIONS) : wanted)
+                            / loops.all().size());
         }
 
         @Override
@@ -311,7 +320,7 @@ public final class Writers implements AutoCloseable {
             if (equals(sender)) {
                 write.enqueue();
             } else {
-                // Otherwise one slow relay would set the pace of all.
+                // Otherwise one slow gateway would set the pace of all.
                 sender.loop.execute(run.supervisor().watched(write::enqueue));
             }
         }
@@ -355,7 +364,7 @@ public final class Writers implements AutoCloseable {
                 return null;
             }
             text.setLength(0);
-            column.format().append(row[column.index()], text);
+            run.copy().append(column, row[column.index()], text);
             return text;
         }
     }

@@ -27,7 +27,7 @@ public final class Meters {
     private final Latency commits = new Latency(window);
     private final Latency sendDelay = new Latency(window);
     private final Latency reads = new Latency(window);
-    private final Latency relayRoundTrips = new Latency(window);
+    private final Lateness lateness = new Lateness(window);
 
     /** The sources of other copies of the workload are timed by their own drivers. */
     private final Map<String, Acks> acks = new HashMap<>();
@@ -70,9 +70,8 @@ public final class Meters {
         return sendDelay;
     }
 
-    /** What the driver and its relays add to a request, by their own work and the way between them. */
-    public Latency relayRoundTrips() {
-        return relayRoundTrips;
+    public Lateness lateness() {
+        return lateness;
     }
 
     public Latency reads() {

@@ -2,6 +2,7 @@ package io.freshet.bench.verify;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** The evidence of one run: samples that wait for the oracle, and answers that are known to be wrong. */
@@ -25,6 +26,14 @@ public final class Findings {
                 .toList();
         samples.clear();
         samples.addAll(kept);
+    }
+
+    /** Takes the samples of some views away. */
+    public synchronized List<Sample> take(Predicate<String> views) {
+        List<Sample> taken =
+                samples.stream().filter(sample -> views.test(sample.view())).toList();
+        samples.removeIf(sample -> views.test(sample.view()));
+        return taken;
     }
 
     public synchronized void wrong(String description) {

@@ -1,5 +1,6 @@
 package io.freshet.bench.verify;
 
+import io.freshet.bench.data.Copy;
 import io.freshet.bench.data.Table;
 import io.freshet.bench.traffic.Change;
 import io.freshet.bench.traffic.Commit;
@@ -28,10 +29,16 @@ public final class History {
     private record Entry(long position, Commit commit) {}
 
     private final Path directory;
+    private final Copy copy;
     private final Queue<Entry> unwritten = new ConcurrentLinkedQueue<>();
     private final Queue<Entry> unwrittenBulk = new ConcurrentLinkedQueue<>();
 
     public History(Path directory) throws IOException {
+        this(directory, Copy.ALONE);
+    }
+
+    public History(Path directory, Copy copy) throws IOException {
+        this.copy = copy;
         this.directory = Files.createDirectories(directory);
     }
 
@@ -73,7 +80,7 @@ public final class History {
             for (Change change : entry.commit().changes()) {
                 StringBuilder out = lines.computeIfAbsent(change.table(), _ -> new StringBuilder());
                 out.append(entry.position()).append(change.isDelete() ? "\tt\t" : "\tf\t");
-                change.table().appendLine(change.row(), out);
+                change.table().appendLine(change.row(), copy, out);
             }
         }
         lines.forEach((table, text) -> append(changedFile(table), text));
@@ -100,6 +107,10 @@ public final class History {
     /** Where a view is written when it is read whole. */
     public Path viewFile(String view) {
         return directory.resolve(view + ".view.tsv");
+    }
+
+    Copy copy() {
+        return copy;
     }
 
     Path directory() {

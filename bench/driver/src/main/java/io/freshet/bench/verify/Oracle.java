@@ -2,6 +2,7 @@ package io.freshet.bench.verify;
 
 import io.freshet.bench.data.Column;
 import io.freshet.bench.data.Copy;
+import io.freshet.bench.data.Firm;
 import io.freshet.bench.data.Source;
 import io.freshet.bench.data.Table;
 import io.freshet.bench.data.Workload;
@@ -22,6 +23,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 
@@ -43,12 +45,12 @@ public final class Oracle implements AutoCloseable {
     private final ReadWriteLock memory = new ReentrantReadWriteLock(true);
 
     public Oracle(Workload workload, History history) throws SQLException {
-        this(workload, Copy.ALONE, workload.views(), history);
+        this(workload, workload.views(), List.of(history));
     }
 
-    public Oracle(Workload workload, Copy copy, List<Workload.View> views, History history) throws SQLException {
-        history.flush();
-        file = history.directory().resolve("oracle-" + UUID.randomUUID() + ".db");
+    /** The tables of a firm have the rows of these histories, and no others. */
+    public Oracle(Workload workload, List<Workload.View> views, List<History> histories) throws SQLException {
+        file = histories.getFirst().directory().resolve("oracle-" + UUID.randomUUID() + ".db");
         database = (DuckDBConnection) DriverManager.getConnection("jdbc:duckdb:" + file);
         try (Statement sql = database.createStatement()) {
             sql.execute("SET memory_limit = '3GB'");
@@ -56,15 +58,13 @@ public final class Oracle implements AutoCloseable {
             sql.execute("SET threads = " + Math.min(12, Runtime.getRuntime().availableProcessors()));
             sql.execute("SET GLOBAL integer_division = true");
             sql.execute(EXACT_AVERAGE);
-            createTables(sql, workload, copy);
-            for (Table table : workload.tables()) {
-                loadVersions(sql, table, copy, history.loadedFile(table), history.changedFile(table));
+            for (History history : histories) {
+                load(sql, workload, history);
             }
-            if (!copy.isAlone()) {
-                createTables(sql, workload, copy.next());
-                loadVersions(sql, Copy.BORROWED, copy.next(), null, history.borrowedFile());
-            }
-            for (Workload.View view : views) {
+            List<Copy> copies = histories.stream().map(History::copy).toList();
+            List<Workload.View> unions = copies.getFirst().ofOneFirm() ? Firm.unions(copies) : List.of();
+            for (Workload.View view :
+                    Stream.concat(unions.stream(), views.stream()).toList()) {
                 sql.execute("CREATE VIEW " + view.name() + " AS " + view.query());
             }
         }
@@ -140,6 +140,19 @@ public final class Oracle implements AutoCloseable {
             }
         } finally {
             share.unlock();
+        }
+    }
+
+    private static void load(Statement sql, Workload workload, History history) throws SQLException {
+        history.flush();
+        Copy copy = history.copy();
+        createTables(sql, workload, copy);
+        for (Table table : workload.tables()) {
+            loadVersions(sql, table, copy, history.loadedFile(table), history.changedFile(table));
+        }
+        if (copy.borrows()) {
+            createTables(sql, workload, copy.next());
+            loadVersions(sql, Copy.BORROWED, copy.next(), null, history.borrowedFile());
         }
     }
 

@@ -6,24 +6,9 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Objects;
 import java.util.Properties;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Where a server listens for SQL, and who logs in.
- *
- * @param relays those that hold the sockets of timed connections; null if this process does
- */
-public record Endpoint(
-        String host,
-        int port,
-        String database,
-        String user,
-        String password,
-        @Nullable Relays relays) {
-    public Endpoint(String host, int port, String database, String user, String password) {
-        this(host, port, database, user, password, null);
-    }
-
+/** Where a server listens for SQL, and who logs in. */
+public record Endpoint(String host, int port, String database, String user, String password) {
     /** That of a URL like {@code postgres://user:password@host:port/database}. */
     public static Endpoint of(String text) {
         URI url = URI.create(text);
@@ -34,10 +19,6 @@ public record Endpoint(
                 url.getPath().substring(1),
                 login[0],
                 login.length > 1 ? login[1] : "");
-    }
-
-    public Endpoint through(Relays others) {
-        return new Endpoint(host, port, database, user, password, others);
     }
 
     /** A blocking connection, for work that isn't timed. Its values arrive in PostgreSQL's text forms. */

@@ -6,7 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import org.jspecify.annotations.Nullable;
 
-/** Frames a client's messages, and sends several in one write. */
+/** Frames messages, and sends several in one write. */
 final class Outbox {
     private static final int PROTOCOL_3_0 = 3 << 16;
 

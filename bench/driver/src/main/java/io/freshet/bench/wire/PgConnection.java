@@ -51,6 +51,9 @@ public final class PgConnection {
 
     private static final int HEADER_BYTES = 5;
 
+    /** A gateway that has just been given another's clients is slow to admit them, and starting again elsewhere only adds work. */
+    private static final long LOGIN_NANOS = Duration.ofSeconds(5).toNanos();
+
     private final Channel channel;
     private final Outbox out;
     private final Endpoint endpoint;
@@ -61,6 +64,8 @@ public final class PgConnection {
     private final Queue<String> unconfirmed = new ArrayDeque<>();
 
     private final Scram scram;
+    private final long openedAt = System.nanoTime();
+    private boolean isLoggedIn;
     private int statementCount;
     private @Nullable ServerError error;
 
@@ -73,23 +78,11 @@ public final class PgConnection {
     }
 
     /** Call it on the loop. */
-    @SuppressWarnings("FutureReturnValueIgnored") // A failure to connect closes the channel.
     public static PgConnection open(EventLoop loop, Endpoint endpoint, Listener listener) {
-        Relays relays = endpoint.relays();
-        Channel channel = relays == null ? Loops.newChannel() : relays.newChannel(loop, endpoint);
+        Channel channel = Loops.newChannel();
         PgConnection connection = new PgConnection(channel, endpoint, listener);
-        if (relays == null) {
-            ServerSockets.connect(
-                    channel,
-                    loop,
-                    endpoint.host(),
-                    endpoint.port(),
-                    listener.isOneOfThousands(),
-                    connection.new Inbox());
-        } else {
-            channel.pipeline().addLast(connection.new Inbox());
-            loop.register(channel);
-        }
+        ServerSockets.connect(
+                channel, loop, endpoint.host(), endpoint.port(), listener.isOneOfThousands(), connection.new Inbox());
         channel.closeFuture().addListener(_ -> Loops.later(loop, 0, connection::closed));
         return connection;
     }
@@ -118,7 +111,7 @@ public final class PgConnection {
         channel.pipeline().addFirst(new ReadTimeoutHandler(silence.toMillis(), TimeUnit.MILLISECONDS) {
             @Override
             protected void readTimedOut(ChannelHandlerContext context) {
-                if (minds.getAsBoolean()) {
+                if ((isLoggedIn || System.nanoTime() - openedAt >= LOGIN_NANOS) && minds.getAsBoolean()) {
                     PgConnection.this.close();
                 }
             }
@@ -177,6 +170,7 @@ public final class PgConnection {
     }
 
     private void ready() {
+        isLoggedIn = true;
         while (!unconfirmed.isEmpty()) {
             statementNames.remove(unconfirmed.remove());
         }

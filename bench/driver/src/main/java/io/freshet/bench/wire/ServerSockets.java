@@ -22,7 +22,7 @@ final class ServerSockets {
     /** A machine that loses power closes nothing, and by default a request to it would be waited for two hours. */
     private static final int KEEP_ALIVE_SECONDS = 10;
 
-    private static final int SSL_REQUEST = 80877103;
+    static final int SSL_REQUEST = 80877103;
 
     private static final String LOOPBACK = "127.0.0.";
 

@@ -64,7 +64,7 @@ class LumenDataTest {
     }
 
     private static String firstShipments(long seed) {
-        return LumenData.generate(seed, 0.001).rows(Table.SHIPMENTS).copyText(0, 100);
+        return LumenData.generate(seed, 0.001).rows(Table.SHIPMENTS).copyText(0, 100, Copy.ALONE);
     }
 
     private static void assertShare(Column column, int value, double expected) {

@@ -3,6 +3,7 @@ package io.freshet.cli.command;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.bench.Bench;
+import io.freshet.bench.Merge;
 import io.freshet.bench.Report;
 import io.freshet.bench.data.Copy;
 import io.freshet.bench.data.Workload;
@@ -10,8 +11,6 @@ import io.freshet.bench.drive.Parallel;
 import io.freshet.bench.drive.Progress;
 import io.freshet.bench.drive.Sinks;
 import io.freshet.bench.scenario.Scenario;
-import io.freshet.bench.wire.Relay;
-import io.freshet.cli.CommandException;
 import io.freshet.cli.cluster.BenchCluster;
 import io.freshet.cli.cluster.Layout;
 import io.freshet.cli.cluster.LocalCluster;
@@ -22,15 +21,12 @@ import io.freshet.runtime.real.FileTrees;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Phaser;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -90,6 +86,18 @@ final class BenchCommand extends LumenCommand {
     private @Nullable Integer onlyCopy;
 
     @Option(
+            names = "--one-firm",
+            description =
+                    "The copies are one firm: every view reads all their sources, and a quarter of the subscribers watch one view.")
+    private boolean oneFirm;
+
+    @Option(
+            names = "--record",
+            paramLabel = "FOLDER",
+            description = "With --copy: leave this driver's record in a new folder, for freshet bench-merge.")
+    private @Nullable Path recordIn;
+
+    @Option(
             names = "--subscribers",
             paramLabel = "N",
             description = "For each copy, in place of 12,000 times the scale.")
@@ -125,13 +133,6 @@ final class BenchCommand extends LumenCommand {
     private List<String> readThrough = List.of();
 
     @Option(
-            names = "--relays",
-            split = ",",
-            paramLabel = "HOST[:PORT]",
-            description = "Spread the clients' sockets over these machines, which run freshet bench-relay.")
-    private List<String> relays = List.of();
-
-    @Option(
             names = "--losing",
             split = ",",
             paramLabel = "HOST",
@@ -151,8 +152,8 @@ final class BenchCommand extends LumenCommand {
             description = "Add N views to each copy of Lumen that each need much of a worker.")
     private int heavyViews;
 
-    @Option(names = "--json", description = "End with one line of JSON.")
-    private boolean json;
+    @Mixin
+    private final ReportOptions result = new ReportOptions();
 
     @Override
     void run() throws IOException, SQLException {
@@ -167,11 +168,7 @@ final class BenchCommand extends LumenCommand {
                 sinks) {
             report = on == null ? measureOnOwnCluster(drivers) : measureOn(LocalCluster.open(on), drivers);
         }
-        out().println(json ? report.json() : report.text());
-        if (!report.wrongAnswers().isEmpty()) {
-            throw new CommandException("the run has no figures, because of wrong answers such as: "
-                    + report.wrongAnswers().getFirst());
-        }
+        result.print(report, out(), err());
     }
 
     @Override
@@ -192,7 +189,17 @@ final class BenchCommand extends LumenCommand {
         require(
                 !postgres.isUsed() || (scenario == Scenario.STEADY && copies == 1),
                 "PostgreSQL sources need the steady scenario and one copy");
-        require(on != null || (relays.isEmpty() && losing.isEmpty()), "--relays and --losing need --on");
+        require(on != null || losing.isEmpty(), "--losing needs --on");
+        require(
+                !oneFirm || (copies > 1 && heavyViews == 0),
+                "--one-firm needs --copies 2 or more, and no --heavy-views");
+        require(recordIn == null || onlyCopy != null, "--record needs --copy");
+        require(
+                recordIn == null || !Files.exists(recordIn),
+                "--record needs a new folder, and " + recordIn + " exists");
+        require(
+                !oneFirm || onlyCopy == null || recordIn != null,
+                "with --one-firm, --copy needs --record, since only freshet bench-merge can check the firm-wide views");
         require(
                 upgrade.isUsed() == (scenario == Scenario.UPGRADE && on == null),
                 "--from-release is for the upgrade scenario, which needs it unless it has --on");
@@ -207,7 +214,7 @@ final class BenchCommand extends LumenCommand {
                 sinks.open(workload == Workload.LUMEN && scenario == Scenario.STEADY && copies == 1 && on == null);
         return IntStream.rangeClosed(1, copies)
                 .filter(number -> onlyCopy == null || onlyCopy == number)
-                .mapToObj(number -> load(1).of(new Copy(number, copies), subscribers))
+                .mapToObj(number -> load(1).of(new Copy(number, copies, oneFirm), subscribers))
                 .map(load -> new Bench.Options(
                         scenario,
                         load,
@@ -217,20 +224,11 @@ final class BenchCommand extends LumenCommand {
                         checkEvery,
                         writeThrough,
                         readThrough,
-                        relays.stream().map(BenchCommand::relayAddress).toList(),
                         losing,
                         Duration.ofSeconds(losingFor),
                         heavyViews,
                         sinkPlan))
                 .toList();
-    }
-
-    private static InetSocketAddress relayAddress(String relay) {
-        Matcher address = Pattern.compile("([^:]+)(?::(\\d{1,5}))?").matcher(relay);
-        require(address.matches(), "--relays takes HOST or HOST:PORT, not " + relay);
-        int port = address.group(2) == null ? Relay.USUAL_PORT : Integer.parseInt(address.group(2));
-        require(port <= 65_535, "there is no port " + port);
-        return InetSocketAddress.createUnresolved(address.group(1), port);
     }
 
     /** The built-in sources that the cluster needs. */
@@ -239,12 +237,12 @@ final class BenchCommand extends LumenCommand {
             return List.of();
         }
         return IntStream.rangeClosed(1, copies)
-                .mapToObj(number -> new Copy(number, copies))
+                .mapToObj(number -> new Copy(number, copies, oneFirm))
                 .flatMap(copy -> workload.sources().stream().map(copy::source))
                 .toList();
     }
 
-    private Report measureOnOwnCluster(List<Bench.Options> drivers) throws IOException {
+    private Report measureOnOwnCluster(List<Bench.Options> drivers) throws IOException, SQLException {
         postgres.reserveCores();
         Layout layout = options.layout(sources()).withGateways(scenario.gatewayCount());
         ClusterConfig config = options.newConfig(options.port == null ? Ports.anywhereFree(layout) : layout);
@@ -257,7 +255,7 @@ final class BenchCommand extends LumenCommand {
         }
     }
 
-    private Report measureOn(LocalCluster cluster, List<Bench.Options> drivers) throws IOException {
+    private Report measureOn(LocalCluster cluster, List<Bench.Options> drivers) throws IOException, SQLException {
         require(
                 dir == null && options.workers == null && options.port == null && options.settings.isEmpty(),
                 "--dir, --workers, --port and --set are for a cluster of the benchmark's own, not for --on");
@@ -280,7 +278,8 @@ final class BenchCommand extends LumenCommand {
     }
 
     /** The first failure of any driver ends the run. */
-    private Report measure(LocalCluster cluster, List<Bench.Options> drivers, Path scratch, Runnable afterLoad) {
+    private Report measure(LocalCluster cluster, List<Bench.Options> drivers, Path scratch, Runnable afterLoad)
+            throws IOException, SQLException {
         Phaser loadEnded = new Phaser(drivers.size()) {
             @Override
             protected boolean onAdvance(int phase, int parties) {
@@ -288,19 +287,21 @@ final class BenchCommand extends LumenCommand {
                 return true;
             }
         };
-        return Parallel.map(drivers, drivers.size(), (index, driver) -> {
-                    try (BenchCluster controls = new BenchCluster(cluster)) {
-                        PrintWriter progress = index == 0 ? err() : new PrintWriter(Writer.nullWriter());
-                        return new Bench(controls, driver, postgres.isUsed() ? postgres.open(workload) : null, progress)
-                                .run(
-                                        scratch.resolve("bench-history" + (index == 0 ? "" : "-" + (index + 1))),
-                                        loadEnded::arriveAndAwaitAdvance);
-                    } finally {
-                        loadEnded.forceTermination();
-                    }
-                })
-                .stream()
-                .reduce(Report::with)
-                .orElseThrow();
+        List<Merge.Part> parts = Parallel.map(drivers, drivers.size(), (index, driver) -> {
+            try (BenchCluster controls = new BenchCluster(cluster)) {
+                PrintWriter progress = index == 0 ? err() : new PrintWriter(Writer.nullWriter());
+                Path folder = recordIn != null
+                        ? recordIn
+                        : scratch.resolve("bench-history" + (index == 0 ? "" : "-" + (index + 1)));
+                Bench bench = new Bench(controls, driver, postgres.isUsed() ? postgres.open(workload) : null, progress);
+                return new Merge.Part(bench.run(folder, loadEnded::arriveAndAwaitAdvance), folder);
+            } finally {
+                loadEnded.forceTermination();
+            }
+        });
+        if (recordIn != null) {
+            parts.getFirst().report().write(recordIn);
+        }
+        return onlyCopy == null ? Merge.of(parts, err()) : parts.getFirst().report();
     }
 }
