@@ -183,3 +183,4 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [Runs under faults](runs-under-faults.md)
 - [Runs over PostgreSQL](runs-over-postgres.md)
 - [Runs at scale](runs-at-scale.md)
+- [Independent drivers, and one firm](independent-drivers.md)
