@@ -85,6 +85,6 @@ public final class CatalogFunctions {
 
     /** For a client that declares a parameter's type as it was told it. */
     public static Optional<SqlType> enumWithOid(Image image, int oid) {
-        return Optional.ofNullable(Types.enums(image).get((long) oid));
+        return Optional.ofNullable(Types.enums(image).get((long) oid)).map(EnumNamesakes::inPlans);
     }
 }

@@ -77,7 +77,7 @@ final class Types {
     static Map<Long, SqlType> enums(Image image) {
         return image.once("enums", () -> {
             Map<Long, SqlType> enums = new TreeMap<>();
-            Stream.concat(ofColumns(image), ofColumns(image).map(EnumNamesakes::inResults))
+            Stream.concat(ofColumns(image), ofColumns(image).map(EnumNamesakes::inPlans))
                     .filter(type -> type.kind() == TypeKind.ENUM)
                     .flatMap(type -> Stream.of(type, type.array()))
                     .forEach(type -> enums.putIfAbsent((long) type.oid(), type));
@@ -94,10 +94,11 @@ final class Types {
     /** An enum's or its array's row. */
     static Facts.Fact describe(Image image, SqlType type) {
         String name = ((TypeDetail.Named) Check.notNull(type.scalar().detail(), "the enum's name")).name();
+        // Drivers join it with pg_namespace, where a role that has only a plain view finds no source.
         Facts.Fact described = like(modelOf(type), type, name)
                 .with(
                         "typnamespace",
-                        EnumNamesakes.sourceOf(type).map(image::schemaOid).orElse(Oids.PUBLIC_SCHEMA));
+                        EnumNamesakes.sourceOf(type).map(image.schemas::get).orElse(Oids.PUBLIC_SCHEMA));
         return type.isArray()
                 ? described
                 : described

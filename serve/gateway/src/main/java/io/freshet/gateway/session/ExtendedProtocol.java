@@ -9,6 +9,7 @@ import io.freshet.expr.value.ValueType;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.catalog.EnumNamesakes;
 import io.freshet.gateway.rows.RowCursor;
 import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.statement.Shape;
@@ -202,7 +203,10 @@ final class ExtendedProtocol {
             return signal(Signal.NO_DATA);
         }
         Backend.rowDescription(
-                session.output.buffer(), columns, statement.shape().origins(), formats);
+                session.output.buffer(),
+                EnumNamesakes.told(columns, session.cluster),
+                statement.shape().origins(),
+                formats);
         return Futures.done();
     }
 

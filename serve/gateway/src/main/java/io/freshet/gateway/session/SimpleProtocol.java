@@ -8,6 +8,7 @@ import io.freshet.expr.value.ValueType;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.catalog.EnumNamesakes;
 import io.freshet.gateway.limit.Claim;
 import io.freshet.gateway.rows.RowCursor;
 import io.freshet.gateway.statement.CachedStatement;
@@ -155,7 +156,11 @@ final class SimpleProtocol {
                     if (!(result instanceof Result.Rows rows)) {
                         return runner.complete(job, result, invocation.last());
                     }
-                    Backend.rowDescription(session.output.buffer(), rows.columns(), rows.origins(), rows.formats());
+                    Backend.rowDescription(
+                            session.output.buffer(),
+                            EnumNamesakes.told(rows.columns(), session.cluster),
+                            rows.origins(),
+                            rows.formats());
                     return Futures.andFinally(
                             runner.send(job, rows, rows.formats(), RowCursor.ALL, invocation.last()),
                             rows.cursor()::close);

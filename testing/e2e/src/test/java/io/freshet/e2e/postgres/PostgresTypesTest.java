@@ -17,6 +17,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -254,6 +255,21 @@ class PostgresTypesTest {
             assertThat(Following.run(listing.formatted("trucks.t")))
                     .containsExactly("trucks.twin[]|{idle}", "trucks.twin|{idle}");
             assertThat(Following.run(listing.formatted("trucks_v"))).containsExactly("trucks.twin|{idle}");
+        }
+    }
+
+    @Test
+    void aResultHasTheTypeOfItsOwnSourcesEnum() throws SQLException {
+        String schema = "CREATE TYPE alias AS ENUM (%s); CREATE TABLE t (id int PRIMARY KEY, s alias, many alias[])";
+        try (Following _ = Following.start("bought", Following.shared(0), schema.formatted("'new', 'paid'"));
+                Following _ = Following.start("vans", Following.shared(0), schema.formatted("'idle'"));
+                Connection session = Following.freshet().connect(1);
+                PreparedStatement query =
+                        session.prepareStatement("SELECT b.s, v.s, v.many FROM bought.t b, vans.t v")) {
+            ResultSetMetaData columns = query.executeQuery().getMetaData();
+            assertThat(columns.getColumnTypeName(1)).isEqualTo("alias");
+            assertThat(columns.getColumnTypeName(2)).isEqualTo("\"vans\".\"alias\"");
+            assertThat(columns.getColumnTypeName(3)).isEqualTo("\"vans\".\"_alias\"");
         }
     }
 
