@@ -16,7 +16,7 @@ The lesson: **a wrong answer that a fix leaves gets a script and a line in `open
 | [advisory-locks-follow-no-rows](bugs/advisory-locks-follow-no-rows.md) | Equal arguments in a recursion are one call | Another session got a lock that was held. Now refused: `wrong/advisory-lock-in-a-recursion-is-taken-once` | run |
 | [migration-is-told-anothers-position](bugs/migration-is-told-anothers-position.md) | A migration that is overtaken, or meets a failover, is told the head | 7 of 240 were overtaken. Both are fixed: `wrong/migration-beside-another-is-told-anothers-position` | run, and the failover read |
 | [gateway-goes-by-a-function-that-was-made-again](bugs/gateway-goes-by-a-function-that-was-made-again.md) | A followed table's arrival counts for nothing | Two gateways read different tables by one name. Fixed: `wrong/cut-off-gateway-uses-a-table-that-a-followed-one-hides` | run |
-| [catalog-gives-an-enum-its-namesakes-labels](bugs/catalog-gives-an-enum-its-namesakes-labels.md) | A result has the OID of another source's enum | The rows are right, but that OID leads to the other's labels. Open: `wrong/result-of-a-second-sources-enum-has-its-namesakes-oid` | run |
+| [catalog-gives-an-enum-its-namesakes-labels](bugs/catalog-gives-an-enum-its-namesakes-labels.md) | A result has the OID of another source's enum | That OID led to the other's labels. Fixed for results. Open: `wrong/parameter-of-a-second-sources-enum-has-its-namesakes-oid` | run |
 | [negation-in-a-grouping-set](bugs/negation-in-a-grouping-set.md), [rare-spellings-of-numbers-are-judged-otherwise](bugs/rare-spellings-of-numbers-are-judged-otherwise.md) | Rare forms | The two wrong values are fixed. The rest are only accepted or refused otherwise: `sql/rare-forms-are-judged-otherwise` | run |
 | [cut-off-gateway-honours-a-right-that-is-gone](bugs/cut-off-gateway-honours-a-right-that-is-gone.md) | A firewall's refusal passes for a gateway's end | A leak. Fixed: only its own word or its drain counts. | read |
 | [interrupted-drain-leaves-a-gateway-with-revoked-rights](bugs/interrupted-drain-leaves-a-gateway-with-revoked-rights.md) | A gateway is cut off just before it hears of its drain, and the command is interrupted too | A leak: `REVOKE` succeeded, and the role read on. A full pipe holds the command in that window. Fixed: `security/gateway-cut-off-as-its-drain-begins-keeps-revoked-rights` | run |
