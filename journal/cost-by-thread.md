@@ -93,7 +93,7 @@ old rows in place of old pages might save 3 GiB. It was not built.
 
 ## The runs for 0.4.0
 
-[Their figures](../docs/figures.md#steady-load) are of a calm host: the cores waited under 2 s in each run of `270fa685`. In the measured minutes of `24e90e26` they waited 2, 5 and 2 s, and in those of `42568d73` 2, 12 and 26.
+[Their figures](cost-of-correctness.md#050-beside-041) are of a calm host: the cores waited under 2 s in each run of `270fa685`. In the measured minutes of `24e90e26` they waited 2, 5 and 2 s, and in those of `42568d73` 2, 12 and 26.
 The last of those failed, and its logs were not kept. Before them, `7765508f` took 10.85, 11.18 and 10.92 cores, and 24.0 to 25.2 GiB.
 
 | medians: cores, peak MB | `270fa685` | `24e90e26` | `42568d73`, the mean of two |

@@ -59,3 +59,24 @@ The same command with `--scenario`, once each. No run had a wrong answer or a ph
 | | `0629393c` | 1 | 2.3 | 0 | 51 |
 
 One run on a busy host doesn't tell whether the slower recovery is the commit's.
+
+## 0.5.0 beside 0.4.1
+
+Three turns each of `4875dea1` and `1f468dc9` gave [the same figures](../docs/figures.md#steady-load), within their spread. Only the median commit may be dearer: 10.6 to 11.3 ms, against 10.5 to 10.6.
+The first run of 0.4.1 had the busiest host. Not timed: a sink's trigger, PostgreSQL's path through the new interface for sources, and the longer frontiers after a whole restart.
+
+The steady figures of 0.4.0 and the releases before it were these:
+
+| | 0.4.0 (`270fa685`) | 0.3.0 (`24e90e26`) | The first version (`42568d73`) |
+| --- | --- | --- | --- |
+| Freshness p50, ms | 39, 40, 40 | 40, 43, 43 | 36, 36 |
+| Freshness p99, ms | 68, 69, 68 | 71, 76, 81 | 95, 117 |
+| Worst freshness, ms | 141, 119, 116 | 224, 178, 268 | 279, 392 |
+| Commit p50, ms | 10.7, 10.9, 10.7 | 6.3, 6.1, 6.0 | 5.7, 8.3 |
+| Commit p99, ms | 22.9, 24.6, 23.3 | 15.4, 17.8, 21.5 | 39.6, 71.8 |
+| Read p99, ms | 16.4, 17.4, 15.7 | 12.1, 19.3, 23.5 | 40.6, 28.8 |
+| Filling all views, s | 13.7, 14.4, 14.4 | 27.0, 22.3, 22.5 | 19.9, 17.7 |
+| Cores, all nodes | 10.2, 10.4, 10.6 | 15.4, 16.3, 16.6 | 17.5, 17.4 |
+| Memory, GiB | 24.2, 25.1, 25.1 | 36.2, 38.0, 40.1 | 62.2, 55.6 |
+
+The first version has no `--check-every`. Its third run failed: views fell 6 s behind, and a gateway then refused connections.
