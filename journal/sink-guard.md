@@ -45,13 +45,17 @@ Two sinks whose tables have a key between them can each need the other to commit
 
 ## Whose rows?
 
-`TableEvidence` and `WrittenRows` are gone. Rows are all sinks' if they match the digest. If not, only the sink whose guard has stood there may go by the written keys. Anything else needs `ALTER SINK ... ADOPT`.
+`TableEvidence` and `WrittenRows` are gone. Rows are all sinks' if they match the digest. If not, only the running sink whose guard has stood there may go by the written keys. Anything else needs `ALTER SINK ... ADOPT`.
 
 A column can be rewritten to its own type, as with `USING abs(k)`. That fires no trigger, keeps the column's number, and can give a user's row a written key. A change of storage shows it, but so it does a dropped partition,
 which should just be refilled. So the guard's function records the version of the key's entries in `pg_attribute`. A needless change of that can only make the sink ask.
 
 **A mistake.** At first a guard counted for as long as its trigger existed. A model testing it did what an owner does on `42501`: disable the triggers, truncate and load. `START` then overwrote those rows, which 0.4.1 had refused.
 The function now records the triggers' entries too, which disabling renews. Looking at `tgenabled` would miss a trigger that was enabled again, and voiding the keys at a `TRUNCATE` one that was disabled first.
+
+**The same mistake again.** A second model found three more ways past a trigger that stays as it is: renaming the table and back, moving it to another schema, and `session_replication_role` where the sink's role is not the owner.
+So the trigger no longer vouches for the time of a `STOP` at all: `START` needs the digest to match, or an empty table. A running sink also notes the entry of the table's type, which a renaming renews.
+A reload under `session_replication_role` beside a running sink whose role doesn't own the table is still repaired like any forced edit.
 
 **What users lose.** A table of 0.4.0, a changed key column, and rows deleted after `DROP SINK` now need `ADOPT`, where the guess was usually right. In return a table that its user has filled can be given to a sink.
 

@@ -69,9 +69,11 @@ final class TableGuard {
             WHERE NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relid AND tgname = name AND tgfoid = to_regprocedure(function)
                 AND (tgenabled = 'A' OR tgenabled = 'O' AND NOT is_owner))""";
 
-    /** The function's first line. A column's entry in the catalog is renewed by whatever rewrites its values, even to the same type. */
+    /** The function's first line. A column's entry in the catalog is renewed by whatever rewrites its values, even to the same type.
+     * That of the table's type is by a renaming, during which the trigger does nothing. */
     private static final String KEY_MARK = """
-            (SELECT '-- key: ' || string_agg(concat(attrelid, '.', attnum, '@', xmin), ' ' ORDER BY attnum) FROM pg_attribute
+            (SELECT '-- key: ' || string_agg(concat(attrelid, '.', attnum, '@', a.xmin, '/', t.xmin), ' ' ORDER BY attnum)
+                FROM pg_attribute a JOIN pg_type t ON typrelid = attrelid
                 WHERE attrelid = to_regclass(?) AND attname = ANY (?))""";
 
     /** The triggers for rows. An entry is renewed when its trigger is disabled, and so stays changed once that is enabled again. */
@@ -121,11 +123,9 @@ final class TableGuard {
     }
 
     /**
-     * Whether it has stood all the time since it was installed for these very columns, and nothing has rewritten them.
-     *
-     * @param allowsNewPartitions whether a partition may have been attached since, with whatever rows it had
+     * Whether it has stood all the time since it was installed for these very columns, and nothing has rewritten them. A partition may have been added.
      */
-    boolean standsOver(List<String> key, boolean allowsNewPartitions) throws SQLException {
+    boolean standsOver(List<String> key) throws SQLException {
         return !connection
                 .query(
                         TableLayout.TREE
@@ -133,13 +133,12 @@ final class TableGuard {
                                 + " split_part(prosrc, chr(10), 2) noted WHERE split_part(prosrc, chr(10), 1) = "
                                 + KEY_MARK
                                 + " AND NOT EXISTS (SELECT FROM " + TRIGGERS + " WHERE strpos(noted, version) = 0"
-                                + " AND (NOT ? OR strpos(noted, concat(' ', triggers.oid, '@')) > 0))",
+                                + " AND strpos(noted, concat(' ', triggers.oid, '@')) > 0)",
                         _ -> true,
                         table,
                         NAME,
                         table,
-                        key.toArray(String[]::new),
-                        allowsNewPartitions)
+                        key.toArray(String[]::new))
                 .isEmpty();
     }
 

@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells whose a table's rows are, by two rules. They are all sinks' if they match the digest. Otherwise the sink that has kept the table
+ * Tells whose a table's rows are, by two rules. They are all sinks' if they match the digest. Otherwise the sink that has run
  * ever since may go by its {@link WrittenKeys}, and no other may write. Any of its methods may read the table through.
  *
  * @param found what its progress says
@@ -45,7 +45,8 @@ record TableRecords(
         if (!hasRows) {
             return new Survey(last, Authorship.SINKS, null);
         }
-        boolean isKept = isHeld || (isOwn && session.guard().standsOver(then.key(), isRunBy(holder)));
+        // An owner has too many ways past a trigger, so a table that nobody has watched must match the digest.
+        boolean isKept = isHeld || (isOwn && isRunBy(holder) && session.guard().standsOver(then.key()));
         return new Survey(last, isKept ? Authorship.MIXED : Authorship.OTHERS, null);
     }
 

@@ -359,6 +359,21 @@ class TableIntegrityTest {
         assertKeepsPrecious(name, sink(name));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"STOP", "START"})
+    void keepsRowsThatWereLoadedWhileItsTableHadAnotherName(String state) throws Exception {
+        String name = "aliased_" + state.length();
+        createSink(name, 3);
+        trial.sql("ALTER SINK " + name + " " + state);
+        eventually(() -> target(
+                "ALTER TABLE %1$s RENAME TO alias; TRUNCATE alias; INSERT INTO alias VALUES (1, 'precious'); ALTER TABLE alias RENAME TO %1$s"
+                        .formatted(name)));
+        if (state.equals("START")) {
+            awaitHeldByPrecious(name);
+        }
+        assertKeepsPrecious(name, "ALTER SINK " + name + " START");
+    }
+
     @Test
     void stopsAtATableThatIsReloadedPastItsGuard() throws Exception {
         createSink("reloaded", 3);
