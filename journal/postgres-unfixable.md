@@ -4,7 +4,7 @@ Each of these was looked at again for a fix.
 
 ## A promotion that Freshet can't see
 
-A server that is not listed, or can't be reached, is promoted while the old primary and its standbys go on answering. Views follow the old primary, and call themselves fresh. `wrong/unlisted-promotion-leaves-views-on-the-old-primary` shows it.
+A server that is not listed, or can't be reached, is promoted while the old primary and its standbys go on answering. Views follow the old primary, and call themselves fresh. `assumed/unlisted-promotion-leaves-views-on-the-old-primary` shows it.
 
 No fix is possible from the servers that Freshet can reach. Take two runs. In both a standby loses its connection to the primary. In one it has crashed, and in the other it is promoted. A promotion writes only to the promoted server, so every reachable server gives the same answers in both. In the first, views must go on.
 

@@ -1,6 +1,6 @@
 # Two old voters forget a commit
 
-Script: `lost/two-old-voters-forget-a-commit-that-only-they-had`, which is open. A model reading the manual listed it.
+Script: `assumed/two-old-voters-forget-a-commit-that-only-they-had`, which is open. A model reading the manual listed it.
 
 **How it shows.** Two of a source's three voters return on old copies of their folders. A commit that the third lacked is gone. If a moment had held it, [the source stops](source-that-forgot-uses-positions-again.md). Otherwise nobody is told.
 

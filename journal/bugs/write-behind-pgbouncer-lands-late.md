@@ -100,7 +100,7 @@ Script: `lost/slow-write-behind-a-proxy-lands-late`. Found by the developer, by 
 
 ## What no fix can reach
 
-Open: `lost/slow-write-behind-a-proxy-that-never-closes-lands-late`.
+Open: `assumed/slow-write-behind-a-proxy-that-never-closes-lands-late`.
 
 Take a proxy that accepts every message and never closes. Through it comes `SELECT pg_sleep(6); UPDATE t SET v = 'old'`, and 3 s later another connection sets `v = 'new'`.
 If the first client has gone, its write must come first or never (P28). If it is waiting, its write must commit (P81). The cluster gets the same bytes at the same times in both cases, and the protocol has no message

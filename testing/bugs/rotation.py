@@ -54,6 +54,8 @@ def divide() -> tuple[dict[Path, int], dict[str, list[Path]]]:
             others["its bug is open: testing/bugs/run --open runs those"].append(script)
         elif script in always:
             continue
+        elif script.parent.name == "assumed":
+            others["it breaks an assumption, so it always shows"].append(script)
         elif is_timed(script):
             others["it needs 32 cores that run nothing else"].append(script)
         elif "release(" in script.read_text():
