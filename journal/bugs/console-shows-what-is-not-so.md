@@ -29,4 +29,4 @@
 | A stale order under the sort arrow | After a click the pointer rests on the heading, which froze the list like a row | Only rows freeze it, and the arrow goes while the order is stale |
 | An idle view had the most CPU: 2.7%, beside 0.2% for each of twelve others | A run with no rows shared its overhead equally, and that view was alone in its run | No rows, no share |
 | "Its next step to reach this gateway" while replicas lagged by 4 s | A run asks for nothing beyond what replicas have replayed, so about half the time no read was late | The replay horizon names the source |
-| Names and reasons cut off at 1,280 pixels | Two cards side by side, with fixed columns | One card, columns that fit their text, and reasons on two lines. Fitting alone made a reason of 100 characters scroll |
+| Names and reasons cut off at 1,280 pixels | Two cards side by side, with fixed columns | One card, columns that fit their text, and reasons that wrap. Fitting alone made a reason of 100 characters scroll, and two lines one of 200 |

@@ -13,7 +13,7 @@ const source = ({ name, head, rate, reachable, replicas, capture }) =>
   el(
     "div",
     { class: "source" },
-    el("strong", { class: `dot ${reachable ? "good" : "bad"}` }, name),
+    el("strong", { class: `dot ${reachable && capture?.state !== "stopped" ? "good" : "bad"}` }, name),
     el("strong", { title: "Its head" }, count(head)),
     el(
       "span",

@@ -7,8 +7,7 @@ const CELL_PADDING = 16;
 /** Beside the widest padding, it has room for a dot. */
 const TEXT_PADDING = 44;
 const WIDEST_TEXT = 1200;
-/** The part of its width that a text needs on two lines, which break between words. */
-const WRAPPED = 0.6;
+const LEAST_WRAPPED = 240;
 const POINTED_AT = ":has(tbody :hover, tbody :focus)";
 
 const ruler = document.createElement("canvas").getContext("2d");
@@ -19,7 +18,7 @@ const ruler = document.createElement("canvas").getContext("2d");
  * A column has a `title`, a `value` to sort by and optionally a `cell` to show, a `width` in pixels, and `number` if it
  * is aligned right and sorted from the biggest. Unknown values come last. It may have its own way to `compare` values,
  * and tell the `widthOf` a row's cell, which is then never cut short. Any other column of text is widened to fit the rows in sight,
- * on two lines if it `wraps`.
+ * unless it `wraps`: that takes the room which is left, and makes its row taller if need be.
  */
 export class Table {
   #scroller;
@@ -89,11 +88,13 @@ export class Table {
     const widths = this.#columns.map(({ width, widthOf, number, wraps }, place) => {
       let needed = 0;
       if (widthOf) needed = Math.max(0, ...inSight.map(widthOf)) + CELL_PADDING;
-      else if (!number)
-        needed = Math.max(0, ...lines.map((line) => textWidth(line.children[place]) * (wraps ? WRAPPED : 1)));
+      else if (!number && !wraps) needed = Math.max(0, ...lines.map((line) => textWidth(line.children[place])));
       return needed > (width ?? USUAL_WIDTH) ? needed : width;
     });
-    const width = widths.reduce((sum, each) => sum + (each ?? USUAL_WIDTH), 0);
+    const width = this.#columns.reduce(
+      (sum, { wraps }, place) => sum + (widths[place] ?? (wraps ? LEAST_WRAPPED : USUAL_WIDTH)),
+      0,
+    );
     const { empty } = this.#options;
     const focused = this.#scroller.querySelector("a:focus");
     const target = focused?.href;

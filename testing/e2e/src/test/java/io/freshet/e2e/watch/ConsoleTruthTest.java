@@ -164,7 +164,9 @@ class ConsoleTruthTest {
     void aSinkThatFailsIsInTheVerdictAndNoNameOrReasonIsCutOff() {
         String name = "late_shipments_by_carrier_and_region_today";
         String reason =
-                "a replica of shipments to replay position 123456: shipments-r1 is at 1, shipments-r2 does not answer";
+                "a replica of shipments to replay position 123456: shipments-r1 is at 1, shipments-r2 does not answer. "
+                        .repeat(3)
+                        .strip();
         try (Page page = browser.open(site.consoleUrl())) {
             page.setViewportSize(1280, 800);
             alter(
@@ -185,7 +187,7 @@ class ConsoleTruthTest {
             assertThat(
                             page.locator("#views")
                                     .evaluate(
-                                            "list => [list, ...list.querySelectorAll('td, .wraps > span')].every(part => part.scrollWidth <= part.clientWidth && (part === list || part.scrollHeight <= part.clientHeight + 1))"))
+                                            "list => [list, ...list.querySelectorAll('td')].every(part => part.scrollWidth <= part.clientWidth && (part === list || part.scrollHeight <= part.clientHeight + 1))"))
                     .isEqualTo(true);
         }
     }
