@@ -220,9 +220,9 @@ class PostgresErasuresTest {
         }
     }
 
-    /** Its primary has restarted, so it is all that is left of the history. */
+    /** Once no session with it has lasted, it may have been restored with its memory. */
     @Test
-    void theStandbyThatSentTheLastCommitNeedsNoSlotOrLog() {
+    void aStandbyThatWasOutOfSightAndHasNoSlotOrLogNeedsResync() {
         try (PostgresCluster servers = new PostgresCluster();
                 Following source = Following.start("unbroken", servers, TABLE)) {
             showACommit(source);
@@ -231,7 +231,13 @@ class PostgresErasuresTest {
             servers.primary().startAgain();
             loseSlotsAndLog(source, servers.standby());
             source.write("INSERT INTO t VALUES (3, 3)");
+            servers.standby()
+                    .execute(
+                            "postgres",
+                            "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE usename = 'freshet'");
             servers.heal();
+            source.awaitStatus("waiting_for LIKE '%RESYNC%'", "t");
+            run("ALTER SOURCE unbroken RESYNC");
             source.assertSame("unbroken_v", ALL);
         }
     }
