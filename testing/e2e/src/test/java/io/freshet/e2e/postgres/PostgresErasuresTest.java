@@ -236,7 +236,8 @@ class PostgresErasuresTest {
                             "postgres",
                             "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE usename = 'freshet'");
             servers.heal();
-            source.awaitStatus("waiting_for LIKE '%RESYNC%'", "t");
+            source.awaitStatus("state", "stopped");
+            assertThat(source.status("waiting_for")).contains("may have been restored", "RESYNC");
             run("ALTER SOURCE unbroken RESYNC");
             source.assertSame("unbroken_v", ALL);
         }
