@@ -1,7 +1,11 @@
 package io.freshet.bench;
 
+import io.freshet.bench.data.Batch;
+import io.freshet.bench.data.Dataset;
 import io.freshet.bench.data.HeavyViews;
+import io.freshet.bench.data.LumenData;
 import io.freshet.bench.data.Workload;
+import io.freshet.bench.drive.BatchFiles;
 import io.freshet.bench.drive.BorrowedRows;
 import io.freshet.bench.drive.Gateways;
 import io.freshet.bench.drive.OtherCopies;
@@ -13,6 +17,9 @@ import io.freshet.bench.drive.Setup;
 import io.freshet.bench.drive.Sinks;
 import io.freshet.bench.measure.Clock;
 import io.freshet.bench.measure.Meters;
+import io.freshet.bench.scenario.BigFigures;
+import io.freshet.bench.scenario.BigPlan;
+import io.freshet.bench.scenario.BigScript;
 import io.freshet.bench.scenario.Cluster;
 import io.freshet.bench.scenario.Scenario;
 import io.freshet.bench.scenario.Stage;
@@ -60,7 +67,8 @@ public final class Bench {
             List<String> losing,
             Duration losingFor,
             int heavyViews,
-            Sinks.Plan sinks) {}
+            Sinks.Plan sinks,
+            BigPlan big) {}
 
     static final Duration CATCH_UP_LIMIT = Duration.ofMinutes(3);
     /** A meeting changes the catalog, after which gateways bind their statements again. */
@@ -73,6 +81,8 @@ public final class Bench {
     private final PrintWriter out;
     private final Gateways gateways;
     private final SplittableRandom random;
+    private @Nullable BatchFiles batch;
+    private List<BigFigures> bigFigures = List.of();
 
     /** Progress is written to {@code out}. The primaries are null if the sources are built in. */
     public Bench(Cluster cluster, Options options, @Nullable Primaries primaries, PrintWriter out) {
@@ -93,7 +103,7 @@ public final class Bench {
         Timeline timeline;
         Primaries primaries = gateways.primaries();
         try (BorrowedRows borrowed = new BorrowedRows(gateways, options.load().copy(), history)) {
-            lumen = Lumen.prepare(gateways, options.load(), history, false, out);
+            lumen = Lumen.prepare(gateways, options.load(), history, false, data -> prepareBatch(data, history), out);
             timeline = drive(lumen, primaries);
             borrowed.catchUp();
         }
@@ -111,7 +121,16 @@ public final class Bench {
         List<Workload.View> views = Stream.concat(load.copy().views(load.workload()).stream(), heavyViews().stream())
                 .toList();
         judge(load.workload(), List.of(history), views, findings, out);
-        return new Report(options, lumen, timeline, primaries, shared.size());
+        return new Report(options, lumen, timeline, primaries, shared.size(), bigFigures);
+    }
+
+    private Frontier prepareBatch(Dataset data, History history) {
+        BigPlan big = options.big();
+        if (big.statements().isEmpty() || !(data instanceof LumenData lumen)) {
+            return Frontier.EMPTY;
+        }
+        batch = BatchFiles.write(new Batch(lumen, options.load().seed(), big.rows()), history, out);
+        return big.startsLoaded() ? batch.load(gateways, history, out) : Frontier.EMPTY;
     }
 
     private Timeline drive(Lumen lumen, @Nullable Primaries primaries) throws IOException, SQLException {
@@ -182,17 +201,20 @@ public final class Bench {
         }
         timeline.openWindow();
         lumen.dispatchers().sampleSubscribers(random, options.length());
-        options.scenario()
-                .play(new Stage(
-                        cluster,
-                        gateways,
-                        lumen.traffic(),
-                        lumen.writers(),
-                        lumen.dispatchers(),
-                        run.supervisor(),
-                        options.load().scale(),
-                        options.replayLag(),
-                        timeline));
+        Stage stage = new Stage(
+                cluster,
+                gateways,
+                lumen.traffic(),
+                lumen.writers(),
+                lumen.dispatchers(),
+                run.supervisor(),
+                options.load().scale(),
+                options.replayLag(),
+                timeline);
+        options.scenario().play(stage);
+        if (batch != null) {
+            bigFigures = BigScript.play(stage, run, options.big(), batch);
+        }
         run.supervisor()
                 .sleep(options.length()
                         .minusNanos(Clock.now() - run.meters().window().start()));

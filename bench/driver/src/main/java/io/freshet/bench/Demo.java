@@ -6,6 +6,7 @@ import io.freshet.bench.measure.Tick;
 import io.freshet.bench.scenario.Cluster;
 import io.freshet.bench.scenario.Scenario;
 import io.freshet.bench.scenario.Stage;
+import io.freshet.core.Frontier;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.sql.SQLException;
@@ -30,7 +31,7 @@ public final class Demo implements AutoCloseable {
         this.cluster = cluster;
         this.gateways = WIDEST.route(cluster, List.of(), List.of());
         this.load = load;
-        this.lumen = Lumen.prepare(gateways, load, null, true, out);
+        this.lumen = Lumen.prepare(gateways, load, null, true, _ -> Frontier.EMPTY, out);
         lumen.start(new SplittableRandom(load.seed()), Duration.ZERO, out);
         lumen.run().meters().tick();
     }

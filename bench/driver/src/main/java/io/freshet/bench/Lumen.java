@@ -20,6 +20,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A workload on a cluster: its rows loaded, its views filled, and its clients ready to start. */
@@ -31,11 +32,17 @@ public record Lumen(Run run, Commits traffic, Writers writers, Dispatchers dispa
 
     public static Lumen prepare(Gateways gateways, Load load, @Nullable History history, PrintWriter out)
             throws SQLException {
-        return prepare(gateways, load, history, false, out);
+        return prepare(gateways, load, history, false, _ -> Frontier.EMPTY, out);
     }
 
+    /** {@code loadMore} runs between the load and the views, and gives the positions of any commits that it makes. */
     static Lumen prepare(
-            Gateways gateways, Load load, @Nullable History history, boolean viewsMayChange, PrintWriter out)
+            Gateways gateways,
+            Load load,
+            @Nullable History history,
+            boolean viewsMayChange,
+            Function<Dataset, Frontier> loadMore,
+            PrintWriter out)
             throws SQLException {
         Supervisor supervisor = new Supervisor();
         Setup setup = new Setup(gateways, supervisor, load.copy());
@@ -43,6 +50,7 @@ public record Lumen(Run run, Commits traffic, Writers writers, Dispatchers dispa
         Progress loading = new Progress(out, "Loading %,d rows", data.rowCount());
         Frontier loaded = setup.load(data, history, loading);
         double loadSeconds = loading.finish();
+        loaded = loaded.join(loadMore.apply(data));
 
         OtherCopies others = new OtherCopies(gateways, supervisor, load.copy());
         others.meetAt("loaded");

@@ -13,6 +13,7 @@ import io.freshet.bench.measure.Freshness;
 import io.freshet.bench.measure.Insides;
 import io.freshet.bench.measure.Meters;
 import io.freshet.bench.measure.Percentiles;
+import io.freshet.bench.scenario.BigFigures;
 import io.freshet.bench.verify.Findings;
 import io.freshet.bench.verify.Sample;
 import java.io.IOException;
@@ -28,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The result of a run, as named values that docs/reference/benchmark.md describes. A run with a wrong answer has no figures. */
@@ -51,6 +53,7 @@ public final class Report {
     private final Copy copy;
     private final List<String> wrongAnswers;
     private @Nullable Timeline timeline;
+    private List<BigFigures> big = List.of();
 
     private Report(Copy copy, List<String> wrongAnswers) {
         this.copy = copy;
@@ -58,9 +61,16 @@ public final class Report {
     }
 
     /** @param toMerge how many samples are left for {@link Merge} to judge */
-    Report(Bench.Options options, Lumen lumen, Timeline timeline, @Nullable Primaries primaries, int toMerge) {
+    Report(
+            Bench.Options options,
+            Lumen lumen,
+            Timeline timeline,
+            @Nullable Primaries primaries,
+            int toMerge,
+            List<BigFigures> big) {
         this(options.load().copy(), lumen.run().findings().examples());
         this.timeline = timeline;
+        this.big = wrongAnswers.isEmpty() ? big : List.of();
         Meters meters = lumen.run().meters();
         values.put(VOID, meters.lateness().whyVoid().orElse(null));
         addSetup(options, lumen.preparation(), meters.window().seconds());
@@ -186,6 +196,9 @@ public final class Report {
     public String json() {
         Map<String, @Nullable Object> all = new LinkedHashMap<>(values);
         all.put("wrong_answers", wrongAnswers);
+        if (!big.isEmpty()) {
+            all.put("big", big);
+        }
         if (timeline != null && !timeline.events().isEmpty()) {
             all.put("events", timeline.events());
             all.put("timeline", wrongAnswers.isEmpty() ? timeline.seconds() : null);
@@ -197,12 +210,30 @@ public final class Report {
         }
     }
 
-    /** One value a line. */
+    /** One value a line, and then a summary of any big statements. */
     public String text() {
-        return values.entrySet().stream()
+        Stream<String> lines = values.entrySet().stream()
                 .filter(entry -> entry.getValue() != null)
-                .map(entry -> "%-28s %s".formatted(entry.getKey(), entry.getValue()))
+                .map(entry -> "%-28s %s".formatted(entry.getKey(), entry.getValue()));
+        return Stream.concat(lines, big.isEmpty() ? Stream.empty() : bigSummary())
                 .collect(Collectors.joining("\n"));
+    }
+
+    private Stream<String> bigSummary() {
+        String ofTheRun = Stream.of(
+                        "freshness_max_ms",
+                        "resumed_max_ms",
+                        "read_max_ms",
+                        "commits_per_s",
+                        "cluster_memory_mb",
+                        "views_checked",
+                        "wrong")
+                .map(name -> name + " " + values.get(name))
+                .collect(Collectors.joining(
+                        ", ",
+                        "The whole run: ",
+                        whyVoid().map(why -> ". It is VOID, because " + why).orElse("")));
+        return Stream.concat(big.stream().map(BigFigures::text), Stream.of(ofTheRun));
     }
 
     private void addSetup(Bench.Options options, Lumen.Preparation preparation, double seconds) {

@@ -39,6 +39,19 @@ public final class Dice {
         fleets = Stream.generate(IntArrayList::new).limit(carriers).toList();
     }
 
+    private Dice(long seed, Dice shapes) {
+        random = new SplittableRandom(seed);
+        customerRanks = shapes.customerRanks;
+        otherCarrierRanks = shapes.otherCarrierRanks;
+        fleets = shapes.fleets;
+        trucks = shapes.trucks;
+    }
+
+    /** The same distributions, for another thread. */
+    Dice withSeed(long seed) {
+        return new Dice(seed, this);
+    }
+
     public static int regionOf(int depot) {
         return (depot - 1) % REGIONS;
     }

@@ -16,6 +16,9 @@ public final class LumenData extends Dataset {
     private final Links incidentsOfShipments = new Links();
     private final Dice dice;
 
+    /** The orders in the even slots below this are never deleted. */
+    private int keptOrders;
+
     private LumenData(Dice dice) {
         super(Workload.LUMEN);
         this.dice = dice;
@@ -55,28 +58,47 @@ public final class LumenData extends Dataset {
 
     /** Adds a shipment to the order in a slot, and returns its own slot. */
     public int addShipment(int order, int status) {
-        Rows orders = rows(Table.ORDERS);
         Rows shipments = rows(Table.SHIPMENTS);
-        int carrier = dice.carrier();
-        int destination = dice.depot();
-        int promisedAt = orders.get(order, Column.ORDER_PLACED_AT) + dice.between(DAY, 4 * DAY);
-        int eta = dice.eta(promisedAt);
-        int slot = shipments.add(
-                shipments.nextId(),
-                orders.get(order, Column.ORDER_ID),
-                carrier,
-                status == Status.BOOKED ? Format.NULL : dice.truck(carrier),
-                dice.depot(),
-                destination,
-                Dice.regionOf(destination),
-                status,
-                dice.between(1, Dice.MAX_WEIGHT_KG),
-                dice.between(5_00, 900_00),
-                promisedAt,
-                eta,
-                status == Status.DELIVERED ? dice.deliveredAt(eta) : Format.NULL);
+        int slot = shipments.add(drawShipment(dice, shipments.nextId(), order, status));
         shipmentsOfOrders.link(order, slot);
         return slot;
+    }
+
+    /** Whether the order in a slot may have shipments of a {@link Batch}. */
+    public boolean isKept(int order) {
+        return order < keptOrders && order % 2 == 0;
+    }
+
+    void keepEveryOtherOrder() {
+        keptOrders = rows(Table.ORDERS).slots();
+    }
+
+    int drawKeptOrder(Dice from) {
+        return from.between(0, keptOrders - 1) / 2 * 2;
+    }
+
+    /** A row for the order in a slot. It changes nothing but the dice. */
+    int[] drawShipment(Dice from, int id, int order, int status) {
+        Rows orders = rows(Table.ORDERS);
+        int carrier = from.carrier();
+        int destination = from.depot();
+        int promisedAt = orders.get(order, Column.ORDER_PLACED_AT) + from.between(DAY, 4 * DAY);
+        int eta = from.eta(promisedAt);
+        return new int[] {
+            id,
+            orders.get(order, Column.ORDER_ID),
+            carrier,
+            status == Status.BOOKED ? Format.NULL : from.truck(carrier),
+            from.depot(),
+            destination,
+            Dice.regionOf(destination),
+            status,
+            from.between(1, Dice.MAX_WEIGHT_KG),
+            from.between(5_00, 900_00),
+            promisedAt,
+            eta,
+            status == Status.DELIVERED ? from.deliveredAt(eta) : Format.NULL
+        };
     }
 
     /** Adds an incident to the shipment in a slot, and returns its own slot. */

@@ -6,7 +6,6 @@ import io.freshet.bench.data.Format;
 import io.freshet.bench.data.Source;
 import io.freshet.bench.data.Table;
 import io.freshet.bench.measure.Clock;
-import io.freshet.bench.traffic.BatchChange;
 import io.freshet.bench.traffic.Change;
 import io.freshet.bench.traffic.Commit;
 import io.freshet.bench.traffic.Commits;
@@ -24,7 +23,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -115,54 +113,32 @@ public final class Writers implements AutoCloseable {
 
     /** Copies in new shipments in one transaction, and returns when that is saved. */
     public void bulkLoad(Traffic lumen, int shipments) throws SQLException, IOException {
-        acknowledge(copy(shipments, lumen::bookShipments));
-    }
-
-    /** Loads shipments that no commit touches, until they are given to {@link #changeBatch}. */
-    public List<Commit> loadBatch(Traffic lumen, int shipments) throws SQLException, IOException {
-        return copy(shipments, lumen::bookBatch);
-    }
-
-    public void changeBatch(Traffic lumen, List<Commit> batch, BatchChange how) throws SQLException {
-        List<Commit> pieces = batch.stream()
-                .map(piece -> shared.inTurn(() -> lumen.change(piece, how)))
-                .toList();
-        try (Connection connection = gateways.pick(0).connect();
-                PreparedStatement statement =
-                        connection.prepareStatement(how.sql(run.copy().table(Table.SHIPMENTS)))) {
-            int changed = statement.executeUpdate();
-            recordBulk(pieces, Setup.lastCommit(connection));
-            if (changed
-                    != pieces.stream().mapToInt(piece -> piece.changes().size()).sum()) {
-                run.findings().wrong("the " + how + " of a batch changed " + changed + " rows");
-            }
-        }
-        acknowledge(pieces);
-    }
-
-    private List<Commit> copy(int shipments, IntFunction<Commit> book) throws SQLException, IOException {
-        // Made in pieces, so that the other commits never wait long for the traffic's lock.
-        List<Commit> pieces = new ArrayList<>();
+        List<Commit> pieces = draw(shipments, lumen::bookShipments);
         StringBuilder lines = new StringBuilder();
-        for (int left = shipments; left > 0; left -= BULK_PIECE) {
-            int count = Math.min(left, BULK_PIECE);
-            pieces.add(shared.inTurn(() -> book.apply(count)));
-            pieces.getLast().changes().forEach(change -> Table.SHIPMENTS.appendLine(change.row(), run.copy(), lines));
+        for (Commit piece : pieces) {
+            piece.changes().forEach(change -> Table.SHIPMENTS.appendLine(change.row(), run.copy(), lines));
         }
         try (Connection connection = gateways.pick(0).connect()) {
-            recordBulk(pieces, Setup.copy(connection, run.copy().table(Table.SHIPMENTS), lines.toString()));
+            savedElsewhere(pieces, Setup.copy(connection, run.copy().table(Table.SHIPMENTS), lines.toString()));
+        }
+    }
+
+    /** Draws so many changes in pieces, so that the other commits never wait long for the traffic's lock. */
+    List<Commit> draw(int changes, IntFunction<Commit> kind) {
+        List<Commit> pieces = new ArrayList<>();
+        for (int left = changes; left > 0; left -= BULK_PIECE) {
+            int count = Math.min(left, BULK_PIECE);
+            pieces.add(shared.inTurn(() -> kind.apply(count)));
         }
         return pieces;
     }
 
-    private void recordBulk(List<Commit> pieces, Frontier saved) {
+    /** Notes a commit to the source of shipments that another connection has just made, of these pieces from {@link #draw}. */
+    void savedElsewhere(List<Commit> pieces, Frontier saved) {
         long position = saved.position(run.copy().source(Source.SHIPMENTS));
         notePosition(Source.SHIPMENTS, position, Clock.now());
-        pieces.forEach(piece -> record(piece, position));
-    }
-
-    private void acknowledge(List<Commit> pieces) {
         for (Commit piece : pieces) {
+            record(piece, position);
             var _ = shared.inTurn(() -> traffic.acknowledge(piece));
         }
     }

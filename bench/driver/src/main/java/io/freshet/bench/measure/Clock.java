@@ -16,7 +16,12 @@ public final class Clock {
 
     /** The seconds since a time, to a tenth. */
     public static double secondsSince(long time) {
-        return Math.round(10.0 * (now() - time) / SECOND) / 10.0;
+        return seconds(now() - time);
+    }
+
+    /** A duration in seconds, to a tenth. */
+    public static double seconds(long nanos) {
+        return Math.round(10.0 * nanos / SECOND) / 10.0;
     }
 
     /** A duration in milliseconds, to a tenth. */

@@ -1,5 +1,6 @@
 package io.freshet.bench.measure;
 
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
@@ -10,6 +11,7 @@ public final class Latency {
     private final Recorder total = new Recorder(Percentiles.DIGITS);
     private final Recorder recent = new Recorder(Percentiles.DIGITS);
     private final LongAdder finishedInWindow = new LongAdder();
+    private final LongAccumulator worst = new LongAccumulator(Math::max, 0);
 
     public Latency(Window window) {
         this.window = window;
@@ -17,6 +19,7 @@ public final class Latency {
 
     public void finished(long due, long now) {
         recent.recordValue(now - due);
+        worst.accumulate(now - due);
         if (window.contains(now)) {
             finishedInWindow.increment();
         }
@@ -37,6 +40,11 @@ public final class Latency {
     /** The requests that were due in the window. Call it once, at the end. */
     public Percentiles takeTotal() {
         return Percentiles.of(total.getIntervalHistogram());
+    }
+
+    /** Of the requests that have finished since the last call. */
+    double takeWorstMillis() {
+        return Clock.millis(worst.getThenReset());
     }
 
     Histogram takeRecent() {

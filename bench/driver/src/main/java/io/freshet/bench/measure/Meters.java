@@ -107,6 +107,28 @@ public final class Meters {
                 .toList();
     }
 
+    /** The views that read a source. */
+    public List<String> viewsOf(String source) {
+        return views.stream()
+                .filter(view -> view.sources().contains(source))
+                .map(ViewFreshness::view)
+                .toList();
+    }
+
+    /** Of the waits that have ended since the last call. */
+    public Worst takeWorst() {
+        long longest = 0;
+        String whose = "";
+        for (ViewFreshness view : views) {
+            long wait = view.takeWorstOfAll();
+            if (wait > longest) {
+                longest = wait;
+                whose = view.view();
+            }
+        }
+        return new Worst(Clock.millis(longest), whose, reads.takeWorstMillis(), commits.takeWorstMillis());
+    }
+
     public SinkFreshness sinks() {
         return sinks;
     }

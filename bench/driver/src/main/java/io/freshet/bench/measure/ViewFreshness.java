@@ -22,6 +22,7 @@ public final class ViewFreshness {
     private final Histogram others = new Histogram(Percentiles.DIGITS);
     private final Deque<Frontier> published = new ArrayDeque<>();
     private final AtomicLong recentWorst = new AtomicLong();
+    private final AtomicLong worstOfAll = new AtomicLong();
     private volatile Frontier received = Frontier.EMPTY;
     private volatile String notice = "";
 
@@ -41,7 +42,9 @@ public final class ViewFreshness {
 
     public void probeReceived(Frontier frontier, long now) {
         Frontier previous = received;
-        recentWorst.accumulateAndGet(meters.longestWait(previous, frontier, now), Math::max);
+        long wait = meters.longestWait(previous, frontier, now);
+        recentWorst.accumulateAndGet(wait, Math::max);
+        worstOfAll.accumulateAndGet(wait, Math::max);
         meters.time(previous, frontier, now, 1, probe);
         meters.timeRecent(previous, frontier, now);
         probeStartedAt(frontier);
@@ -55,6 +58,7 @@ public final class ViewFreshness {
                 break;
             }
         }
+        worstOfAll.accumulateAndGet(meters.longestWait(stepStart, frontier, now), Math::max);
         meters.time(stepStart, frontier, now, meters.stride(), others);
     }
 
@@ -82,6 +86,11 @@ public final class ViewFreshness {
     /** The longest wait that ended since the last call, or that is still going on. */
     long takeRecentWorst(long now) {
         return Math.max(recentWorst.getAndSet(0), meters.longestWait(received, Frontier.EMPTY, now));
+    }
+
+    /** The longest wait of any subscriber that has ended since the last call. */
+    long takeWorstOfAll() {
+        return worstOfAll.getAndSet(0);
     }
 
     Histogram probe() {

@@ -1,6 +1,7 @@
 package io.freshet.bench.scenario;
 
 import io.freshet.bench.measure.Cost;
+import io.freshet.bench.measure.Heaps;
 import io.freshet.bench.measure.Insides;
 import io.freshet.bench.wire.Endpoint;
 import java.io.IOException;
@@ -31,6 +32,9 @@ public interface Cluster {
 
     /** What each running node has used, and this process too, as {@link Cost#DRIVER}. */
     List<Cost.Use> uses();
+
+    /** Each node's heap, as of its last heartbeat. */
+    List<Heaps.Use> heaps();
 
     /** The workers that compute a view, those that hold its lease first. */
     List<String> workersOf(String view);

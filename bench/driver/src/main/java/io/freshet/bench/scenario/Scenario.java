@@ -2,8 +2,8 @@ package io.freshet.bench.scenario;
 
 import io.freshet.bench.data.Source;
 import io.freshet.bench.drive.BenchException;
+import io.freshet.bench.drive.BigStatement;
 import io.freshet.bench.drive.Gateways;
-import io.freshet.bench.traffic.BatchChange;
 import io.freshet.bench.wire.Endpoint;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -21,6 +21,8 @@ import java.util.stream.IntStream;
 public enum Scenario {
     STEADY,
     BULK_LOAD,
+    /** Big statements of any size, which a {@link BigPlan} names. */
+    BIG,
     /** A million shipments are loaded, and then one statement changes them all. */
     BULK_UPDATE,
     /** The same, but it deletes them. */
@@ -81,8 +83,7 @@ public enum Scenario {
     public boolean needsLumen() {
         return changesTheCatalog()
                 || this == BULK_LOAD
-                || this == BULK_UPDATE
-                || this == BULK_DELETE
+                || !bigStatements().isEmpty()
                 || this == PARTITION
                 || this == THREE_FAILURES
                 || this == HEAVY_QUERY
@@ -99,6 +100,7 @@ public enum Scenario {
         return !changesTheCatalog()
                 && !EnumSet.of(
                                 STEADY,
+                                BIG,
                                 BULK_UPDATE,
                                 BULK_DELETE,
                                 HOT_ROW,
@@ -143,19 +145,28 @@ public enum Scenario {
 
     /** How long a run lasts if the user doesn't say. A run never ends before its script does. */
     public Duration usualLength() {
-        return Duration.ofSeconds(this == STEADY ? 300 : 60);
+        return Duration.ofSeconds(this == STEADY ? 300 : this == BIG ? 20 : 60);
     }
 
     public Duration usualReplayLag() {
         return Duration.ofMillis(this == BULK_LOAD || this == THREE_FAILURES ? 50 : 0);
     }
 
+    /** Those that {@link BigScript} plays, if the user names none. */
+    public List<BigStatement> bigStatements() {
+        return switch (this) {
+            case BIG -> List.of(BigStatement.COPY, BigStatement.UPDATE, BigStatement.DELETE);
+            case BULK_UPDATE -> List.of(BigStatement.COPY, BigStatement.UPDATE);
+            case BULK_DELETE -> List.of(BigStatement.COPY, BigStatement.DELETE);
+            default -> List.of();
+        };
+    }
+
+    /** Plays all but its {@link #bigStatements}. */
     public void play(Stage stage) throws SQLException, IOException {
         switch (this) {
-            case STEADY -> {}
+            case STEADY, BIG, BULK_UPDATE, BULK_DELETE -> {}
             case BULK_LOAD -> Scripts.bulkLoad(stage);
-            case BULK_UPDATE -> Scripts.bulkChange(stage, BatchChange.UPDATE);
-            case BULK_DELETE -> Scripts.bulkChange(stage, BatchChange.DELETE);
             case ZOMBIE -> Scripts.zombie(stage);
             case PARTITION -> Scripts.partition(stage);
             case THREE_FAILURES -> Scripts.threeFailures(stage);

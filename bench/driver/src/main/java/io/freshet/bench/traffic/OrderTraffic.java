@@ -122,7 +122,9 @@ final class OrderTraffic {
     }
 
     private boolean canBeDeleted(int order) {
-        return isFinished(order) && !world.data().shipmentsOfOrders().hasChildren(order);
+        return isFinished(order)
+                && !world.data().isKept(order)
+                && !world.data().shipmentsOfOrders().hasChildren(order);
     }
 
     private int status(int order) {

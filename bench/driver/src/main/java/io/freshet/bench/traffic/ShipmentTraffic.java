@@ -10,7 +10,6 @@ import static io.freshet.bench.data.Column.SHIPMENT_STATUS;
 import static io.freshet.bench.data.Column.SHIPMENT_TRUCK_ID;
 import static io.freshet.bench.data.Column.SHIPMENT_WEIGHT_KG;
 
-import io.freshet.bench.data.Column;
 import io.freshet.bench.data.Dice;
 import io.freshet.bench.data.Links;
 import io.freshet.bench.data.Rows;
@@ -31,8 +30,6 @@ final class ShipmentTraffic {
     private static final Statement SET_CARRIER = Statement.update(SHIPMENT_CARRIER_ID);
     private static final Statement REROUTE = Statement.update(SHIPMENT_DEST_DEPOT, SHIPMENT_REGION);
     private static final Statement SET_WEIGHT = Statement.update(SHIPMENT_WEIGHT_KG);
-
-    private static final Statement SET_COST = Statement.update(Column.SHIPMENT_COST);
 
     private final Dice dice;
     private final LockedTable shipments;
@@ -158,28 +155,6 @@ final class ShipmentTraffic {
             orders.lostShipment(order);
             return List.of();
         });
-    }
-
-    /** Marks new shipments as those of a {@link BatchChange}. */
-    Commit markAsBatch(List<Change> inserts) {
-        return Commit.of(inserts.stream()
-                .map(Change::slot)
-                .map(slot -> shipments.update(
-                        slot, SET_COST, BatchChange.LEAST_COST_CENTS + shipments.get(slot, Column.SHIPMENT_COST)))
-                .toList());
-    }
-
-    Commit change(Commit batch, BatchChange how) {
-        List<Commit> each = batch.changes().stream()
-                .map(Change::slot)
-                .map(slot -> switch (how) {
-                    case UPDATE -> Commit.of(shipments.update(slot, SET_WEIGHT, weight(slot) + 1));
-                    case DELETE -> delete(slot);
-                })
-                .toList();
-        return Commit.of(each.stream().flatMap(one -> one.changes().stream()).toList())
-                .then(() ->
-                        each.stream().flatMap(one -> one.runSequel().stream()).toList());
     }
 
     boolean isOpen(int shipment) {

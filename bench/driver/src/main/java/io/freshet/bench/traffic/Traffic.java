@@ -5,7 +5,10 @@ import io.freshet.bench.data.LumenData;
 import io.freshet.bench.data.Status;
 import io.freshet.bench.data.Workload;
 import io.freshet.bench.traffic.Mix.Kind;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Lumen's commits. */
 public final class Traffic implements Commits {
@@ -14,6 +17,7 @@ public final class Traffic implements Commits {
     private final OrderTraffic orders;
     private final ShipmentTraffic shipments;
     private final CarrierTraffic carriers;
+    private final IncidentTraffic incidents;
     private final Mix mix;
     /** The part of the usual mix that is sent on the clock. The rest follows acknowledgements. */
     private final double usualScheduledShare;
@@ -26,7 +30,7 @@ public final class Traffic implements Commits {
         orders = new OrderTraffic(world);
         shipments = new ShipmentTraffic(world, orders);
         carriers = new CarrierTraffic(world, shipments);
-        IncidentTraffic incidents = new IncidentTraffic(world, shipments);
+        incidents = new IncidentTraffic(world, shipments);
         mix = new Mix(
                 new Kind(3000, orders::insert), // 3,750 inserts of shipments follow these.
                 new Kind(500, orders::confirm),
@@ -92,13 +96,25 @@ public final class Traffic implements Commits {
         return Commit.of(orders.bookMany(count));
     }
 
-    /** Such inserts for a {@link BatchChange}. Acknowledge only that, so that the rows stay locked until then. */
-    public synchronized Commit bookBatch(int count) {
-        return shipments.markAsBatch(orders.bookMany(count));
+    /** Updates of so many shipments. */
+    public synchronized Commit moveEtas(int count) {
+        return together(count, shipments::moveEta);
     }
 
-    /** What the statement will do to the rows that {@link #bookBatch} gave. */
-    public synchronized Commit change(Commit batch, BatchChange how) {
-        return shipments.change(batch, how);
+    /** Inserts of so many incidents. */
+    public synchronized Commit openIncidents(int count) {
+        return together(count, incidents::open);
+    }
+
+    /** Only for commits that have no sequel. */
+    private static Commit together(int count, Supplier<@Nullable Commit> kind) {
+        List<Change> changes = new ArrayList<>();
+        while (changes.size() < count) {
+            Commit one = kind.get();
+            if (one != null) {
+                changes.addAll(one.changes());
+            }
+        }
+        return Commit.of(changes);
     }
 }

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -28,10 +29,19 @@ public final class History {
 
     private record Entry(long position, Commit commit) {}
 
+    /**
+     * A commit that wrote or deleted rows of the batch.
+     *
+     * @param addedKg what they weigh afterwards, beyond the weights in the batch's files
+     * @param condition in SQL, which of the rows
+     */
+    public record BatchEdit(long position, boolean isDelete, int addedKg, String condition) {}
+
     private final Path directory;
     private final Copy copy;
     private final Queue<Entry> unwritten = new ConcurrentLinkedQueue<>();
     private final Queue<Entry> unwrittenBulk = new ConcurrentLinkedQueue<>();
+    private final Queue<BatchEdit> batchEdits = new ConcurrentLinkedQueue<>();
 
     public History(Path directory) throws IOException {
         this(directory, Copy.ALONE);
@@ -55,6 +65,24 @@ public final class History {
     /** Records a change to the table that is read from the next copy of the workload. */
     public synchronized void borrowed(long position, boolean isDelete, String line) {
         append(borrowedFile(), position + (isDelete ? "\tt\t" : "\tf\t") + line);
+    }
+
+    public void edited(BatchEdit edit) {
+        batchEdits.add(edit);
+    }
+
+    List<BatchEdit> batchEdits() {
+        return List.copyOf(batchEdits);
+    }
+
+    /** Where a piece of the batch of shipments is kept, in COPY's text format. */
+    public Path batchFile(int piece) {
+        return directory.resolve("batch-" + piece + ".tsv");
+    }
+
+    /** A glob. */
+    Path batchFiles() {
+        return directory.resolve("batch-*.tsv");
     }
 
     Path borrowedFile() {

@@ -38,6 +38,9 @@ public final class Oracle implements AutoCloseable {
             CREATE MACRO avg(x) AS
               CAST(CAST(sum(x) * 100 AS HUGEINT) * 100000000 // count(x) AS DECIMAL(27, 0)) * 0.0000000001""";
 
+    private static final String TEXT_FORMAT =
+            " (FORMAT csv, DELIMITER '\t', NULLSTR '\\N', HEADER false, AUTO_DETECT false)";
+
     private final Path file;
     private final DuckDBConnection database;
 
@@ -148,11 +151,16 @@ public final class Oracle implements AutoCloseable {
         Copy copy = history.copy();
         createTables(sql, workload, copy);
         for (Table table : workload.tables()) {
-            loadVersions(sql, table, copy, history.loadedFile(table), history.changedFile(table));
+            loadWrites(sql, table, copy, history.loadedFile(table), history.changedFile(table));
+            if (table == Table.SHIPMENTS && !history.batchEdits().isEmpty()) {
+                addBatch(sql, history);
+            }
+            makeVersions(sql, table, copy);
         }
         if (copy.borrows()) {
             createTables(sql, workload, copy.next());
-            loadVersions(sql, Copy.BORROWED, copy.next(), null, history.borrowedFile());
+            loadWrites(sql, Copy.BORROWED, copy.next(), null, history.borrowedFile());
+            makeVersions(sql, Copy.BORROWED, copy.next());
         }
     }
 
@@ -165,17 +173,32 @@ public final class Oracle implements AutoCloseable {
         }
     }
 
-    private static void loadVersions(Statement sql, Table table, Copy copy, @Nullable Path loaded, Path changed)
+    private static void loadWrites(Statement sql, Table table, Copy copy, @Nullable Path loaded, Path changed)
             throws SQLException {
         String name = copy.table(table);
-        String versions = name.replace('.', '_');
-        String columns = names(table.columns());
         sql.execute("CREATE TABLE loaded AS FROM " + name);
         sql.execute("CREATE TABLE writes AS SELECT 0::BIGINT AS since, false AS deleted, * FROM " + name);
         if (loaded != null) {
             copy(sql, "loaded", loaded);
         }
         copy(sql, "writes", changed);
+    }
+
+    private static void addBatch(Statement sql, History history) throws SQLException {
+        sql.execute("CREATE TABLE batch AS FROM loaded LIMIT 0");
+        sql.execute("COPY batch FROM " + literal(history.batchFiles()) + TEXT_FORMAT);
+        for (History.BatchEdit edit : history.batchEdits()) {
+            sql.execute("INSERT INTO writes SELECT %d, %b, * REPLACE (weight_kg + %d AS weight_kg) FROM batch WHERE %s"
+                    .formatted(edit.position(), edit.isDelete(), edit.addedKg(), edit.condition()));
+        }
+        sql.execute("DROP TABLE batch");
+    }
+
+    /** Turns what {@link #loadWrites} has loaded into the table's versions. */
+    private static void makeVersions(Statement sql, Table table, Copy copy) throws SQLException {
+        String name = copy.table(table);
+        String versions = name.replace('.', '_');
+        String columns = names(table.columns());
         // Most views read one region, and can skip the others' blocks.
         boolean hasRegion =
                 table.columns().stream().anyMatch(column -> column.sqlName().equals("region"));
@@ -198,8 +221,7 @@ public final class Oracle implements AutoCloseable {
 
     private static void copy(Statement sql, String target, Path file) throws SQLException {
         if (Files.exists(file)) {
-            sql.execute("COPY " + target + " FROM " + literal(file)
-                    + " (FORMAT csv, DELIMITER '\t', NULLSTR '\\N', HEADER false, AUTO_DETECT false)");
+            sql.execute("COPY " + target + " FROM " + literal(file) + TEXT_FORMAT);
         }
     }
 

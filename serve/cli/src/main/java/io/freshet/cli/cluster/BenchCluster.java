@@ -3,6 +3,7 @@ package io.freshet.cli.cluster;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.bench.measure.Cost;
+import io.freshet.bench.measure.Heaps;
 import io.freshet.bench.measure.Insides;
 import io.freshet.bench.scenario.Cluster;
 import io.freshet.bench.wire.Endpoint;
@@ -32,11 +33,13 @@ import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** A cluster, in one folder or on several machines, as the benchmark's scenarios control it. */
 public final class BenchCluster implements Cluster, AutoCloseable {
     private static final Duration FREEZE_LIMIT = Duration.ofMinutes(1);
     private static final Duration READING_LIMIT = Duration.ofSeconds(5);
+    private static final Duration ROLL_PATIENCE = Duration.ofMillis(800);
 
     private final LocalCluster cluster;
     private final Admin admin;
@@ -64,7 +67,7 @@ public final class BenchCluster implements Cluster, AutoCloseable {
     public List<Cost.Use> uses() {
         List<Cost.Use> uses =
                 new ArrayList<>(List.of(use(Cost.DRIVER, Cost.DRIVER, Footprint.of(ProcessHandle.current()))));
-        Map<String, Heard> roll = isHere() ? Map.of() : admin.roll(Duration.ofMillis(800));
+        Map<String, Heard> roll = isHere() ? Map.of() : admin.roll(ROLL_PATIENCE);
         for (NodeSpec node : admin.config().nodes()) {
             Optional<Footprint> footprint = isHere()
                     ? cluster.processes().find(node.name()).map(Footprint::of).filter(used -> used.cpuMillis() > 0)
@@ -74,6 +77,16 @@ public final class BenchCluster implements Cluster, AutoCloseable {
             footprint.ifPresent(used -> uses.add(use(node.name(), node.role().label(), used)));
         }
         return uses;
+    }
+
+    @Override
+    public List<Heaps.Use> heaps() {
+        Map<String, Heard> roll = admin.roll(ROLL_PATIENCE);
+        return admin.config().nodes().stream()
+                .flatMap(node -> Stream.ofNullable(roll.get(node.name()))
+                        .map(heard -> new Heaps.Use(
+                                node.role().label(), heard.vitals().heapBytes())))
+                .toList();
     }
 
     @Override

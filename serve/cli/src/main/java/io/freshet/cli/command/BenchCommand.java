@@ -41,12 +41,13 @@ import picocli.CommandLine.Option;
         })
 final class BenchCommand extends LumenCommand {
     @Option(names = "--scenario", paramLabel = "S", description = "One of ${COMPLETION-CANDIDATES}.")
-    private Scenario scenario = Scenario.STEADY;
+    private @Nullable Scenario named;
 
     @Option(
             names = "--seconds",
             paramLabel = "N",
-            description = "How long to measure: 300 for steady, else 60. A scenario always plays to its end.")
+            description =
+                    "How long to measure: 300 for steady, 20 for big, else 60. A scenario always plays to its end.")
     private @Nullable Integer seconds;
 
     @Option(
@@ -110,6 +111,9 @@ final class BenchCommand extends LumenCommand {
     private int checkEvery = 1;
 
     @Mixin
+    private final BigOptions big = new BigOptions();
+
+    @Mixin
     private final PostgresOptions postgres = new PostgresOptions();
 
     @Mixin
@@ -160,7 +164,7 @@ final class BenchCommand extends LumenCommand {
         List<Bench.Options> drivers = drivers();
         err().printf(
                         "Scenario %s, scale %s, seed %d%n",
-                        scenario,
+                        scenario(),
                         drivers.getFirst().load().scale(),
                         drivers.getFirst().load().seed());
         Report report;
@@ -176,7 +180,12 @@ final class BenchCommand extends LumenCommand {
         return workload;
     }
 
+    private Scenario scenario() {
+        return named == null ? big.usualScenario() : named;
+    }
+
     private List<Bench.Options> drivers() {
+        Scenario scenario = scenario();
         require(copies >= 1 && checkEvery >= 1, "--copies and --check-every must be at least 1");
         require(
                 copies == 1 || (workload == Workload.LUMEN && scenario == Scenario.STEADY),
@@ -201,8 +210,11 @@ final class BenchCommand extends LumenCommand {
                 !oneFirm || onlyCopy == null || recordIn != null,
                 "with --one-firm, --copy needs --record, since only freshet bench-merge can check the firm-wide views");
         require(
-                upgrade.isUsed() == (scenario == Scenario.UPGRADE && on == null),
-                "--from-release is for the upgrade scenario, which needs it unless it has --on");
+                upgrade.isUsed() || on != null || scenario != Scenario.UPGRADE,
+                "the upgrade scenario needs --from-release or --on");
+        require(
+                on == null || !upgrade.isUsed(),
+                "--from-release is for a cluster of the benchmark's own, not for --on");
         Duration length = seconds == null ? scenario.usualLength() : Duration.ofSeconds(seconds);
         Duration lag = replayLag == null ? scenario.usualReplayLag() : Duration.ofMillis(replayLag);
         require(length.isPositive(), "--seconds must be at least 1");
@@ -227,7 +239,8 @@ final class BenchCommand extends LumenCommand {
                         losing,
                         Duration.ofSeconds(losingFor),
                         heavyViews,
-                        sinkPlan))
+                        sinkPlan,
+                        big.plan(scenario, load.scale())))
                 .toList();
     }
 
@@ -244,7 +257,7 @@ final class BenchCommand extends LumenCommand {
 
     private Report measureOnOwnCluster(List<Bench.Options> drivers) throws IOException, SQLException {
         postgres.reserveCores();
-        Layout layout = options.layout(sources()).withGateways(scenario.gatewayCount());
+        Layout layout = options.layout(sources()).withGateways(scenario().gatewayCount());
         ClusterConfig config = options.newConfig(options.port == null ? Ports.anywhereFree(layout) : layout);
         try (TemporaryCluster temporary =
                 new TemporaryCluster(upgrade.adapt(config).withAllowFaults(true), dir)) {
@@ -263,8 +276,10 @@ final class BenchCommand extends LumenCommand {
                 cluster.config().sources().containsAll(sources()),
                 "the cluster needs the sources " + String.join(",", sources()));
         require(
-                cluster.config().allowFaults() || !scenario.injectsFaults(),
-                scenario + " needs a cluster made with --allow-faults");
+                cluster.config().allowFaults()
+                        || !(scenario().injectsFaults()
+                                || drivers.getFirst().big().kills()),
+                scenario() + " needs a cluster made with --allow-faults");
         Progress forming = new Progress(
                 err(), "Waiting for %,d nodes", cluster.config().nodes().size());
         cluster.awaitServing();

@@ -17,7 +17,8 @@ final class UpgradeOptions {
     @Option(
             names = "--from-release",
             paramLabel = "FOLDER",
-            description = "For upgrade: start the cluster with the release in this folder.")
+            description =
+                    "Start the cluster with the earlier release in this folder, to upgrade it or to compare with it.")
     private @Nullable Path release;
 
     boolean isUsed() {

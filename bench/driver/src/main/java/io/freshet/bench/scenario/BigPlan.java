@@ -1,0 +1,53 @@
+package io.freshet.bench.scenario;
+
+import io.freshet.bench.drive.BigStatement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The big statements of a run, one after another.
+ *
+ * @param blow what happens while the last of them runs
+ * @param blowAfter counted from that statement's start
+ */
+public record BigPlan(
+        List<BigStatement> statements, int rows, @Nullable Blow blow, Duration blowAfter) {
+    public static final BigPlan NONE = new BigPlan(List.of(), 0, null, Duration.ZERO);
+
+    /** The statement is cancelled, or a node is killed. */
+    public enum Blow {
+        ABORT,
+        HOLDER,
+        STANDBY,
+        /** A shard's leader. */
+        SHARD,
+        /** Not the statement's own, whose loss would abort it. */
+        GATEWAY;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /** Whether the batch is loaded before the views exist, so that the first statement is the cluster's first big step. */
+    public boolean startsLoaded() {
+        return statements.getFirst() != BigStatement.COPY;
+    }
+
+    public boolean kills() {
+        return blow != null && blow != Blow.ABORT;
+    }
+
+    /** Whether each COPY finds the batch gone, and each other statement finds it there. */
+    public boolean isPossible() {
+        for (int i = 1; i < statements.size(); i++) {
+            if ((statements.get(i) == BigStatement.COPY) != (statements.get(i - 1) == BigStatement.DELETE)) {
+                return false;
+            }
+        }
+        return true;
+    }
+}
