@@ -46,7 +46,12 @@ public final class PostgresConnector implements Connector {
 
     @Override
     public Connector.Link link(Env loop, SourceDef source, Connector.Host host) {
-        return new PostgresLink(loop, node.config(), source, host);
+        return new PostgresLink(loop, node.config(), source, host, null);
+    }
+
+    @Override
+    public Connector.Link relink(Connector.Link last, Env loop, SourceDef source, Connector.Host host) {
+        return new PostgresLink(loop, node.config(), source, host, (PostgresLink) last);
     }
 
     @Override

@@ -23,6 +23,15 @@ public interface Connector {
     /** For a capture node: starts to watch a source's servers, for as long as this loop leads its log. */
     Link link(Env loop, SourceDef source, Host host);
 
+    /**
+     * As {@link #link}, when a source has been redefined during a leadership. It closes the last link, from which the new one may take what
+     * has been learnt of the servers.
+     */
+    default Link relink(Link last, Env loop, SourceDef source, Host host) {
+        last.close();
+        return link(loop, source, host);
+    }
+
     /** For a capture node: loads whatever a first takeover would otherwise wait for. It may block. */
     default void rehearse(SourceDef source) {}
 

@@ -21,7 +21,6 @@ final class HostedSource {
         Feeder start(Env loop, SourceDef source, Intake intake);
     }
 
-    private final Feeders feeders;
     private final SourceEnv voterLoop;
     private final @Nullable SourceEnv replicaLoop;
     private SourceDef source;
@@ -33,10 +32,11 @@ final class HostedSource {
 
     HostedSource(Env node, SourceDef source, Feeders feeders) {
         this.source = source;
-        this.feeders = feeders;
+
         this.voterLoop = SourceEnv.voter(node, source);
         voterLoop.execute(() -> {
-            CaptureVoter started = new CaptureVoter(voterLoop, intake -> feeders.start(voterLoop, source, intake));
+            CaptureVoter started =
+                    new CaptureVoter(voterLoop, source, (defined, intake) -> feeders.start(voterLoop, defined, intake));
             voter = started;
             voterLoop.every(STATUS_PERIOD, () -> {
                 status = started.status();
@@ -69,8 +69,7 @@ final class HostedSource {
     void redefine(SourceDef latest) {
         if (!latest.equals(source)) {
             source = latest;
-            voterLoop.execute(() ->
-                    Check.notNull(voter, "the voter").feedFrom(intake -> feeders.start(voterLoop, latest, intake)));
+            voterLoop.execute(() -> Check.notNull(voter, "the voter").redefine(latest));
         }
     }
 

@@ -92,6 +92,7 @@ final class Follower implements AutoCloseable {
         Observation.Restarted restarted =
                 new Snapshot(bench, pending, continuity, chosen).begin(watch, catalog, after, forgotten);
         bench.servers().noteProven(chosen);
+        continuity.kin().forEach(bench.servers()::noteProven);
         describe(restarted.origin(), restarted.position());
         return restarted;
     }

@@ -30,6 +30,11 @@ final class Lookout {
     /** A leader that has been replaced can open more sessions before it hears of that. */
     private static final Duration SWEEP_PERIOD = Duration.ofSeconds(10);
 
+    /** The {@link Sighting#watch} of a session that was taken from another lookout. */
+    static final long INHERITED = 0;
+
+    private record Watch(long number, Session session) {}
+
     private final ServerUrl server;
     private final Sessions sessions;
     private final Slot slot;
@@ -38,7 +43,9 @@ final class Lookout {
     private final Runnable onLost;
     private final Semaphore pokes = new Semaphore(0);
     private final Alternation alternation = new Alternation();
-    private long watches;
+    private long watches = INHERITED;
+    private @Nullable Session inherited;
+    private volatile @Nullable Watch current;
     private @Nullable Sighting latest;
     private @Nullable String failure;
     private volatile boolean silent;
@@ -55,16 +62,27 @@ final class Lookout {
         this.onLost = onLost;
     }
 
+    /** Before it watches: takes the other's session, if that is still the one of this number and would be opened alike. */
+    boolean inherit(Lookout other, long number) {
+        Watch its = other.current;
+        if (inherited != null || its == null || its.number() != number || !sessions.areAlike(server, other.server)) {
+            return false;
+        }
+        other.current = null;
+        inherited = sessions.adopt(its.session());
+        return true;
+    }
+
     /** Returns only when the thread is interrupted. */
     void watch() throws InterruptedException {
         while (true) {
             AtomicReference<SQLException> moved = new AtomicReference<>();
-            try (Session session = connect();
+            try (Session session = begin();
                     AddressWatch _ = new AddressWatch(sessions, server, session, moved::set)) {
                 if (!alternation.isSettledOn(session.startedAt(), System.nanoTime())) {
                     throw new SQLException(Prerequisites.BALANCED);
                 }
-                watches++;
+                current = new Watch(watches, session);
                 for (Sighting last = null; ; rest()) {
                     if (moved.get() != null) {
                         throw moved.get();
@@ -129,6 +147,21 @@ final class Lookout {
             TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
         }
         return finishedNanos - nanos >= 0;
+    }
+
+    private Session begin() throws SQLException, InterruptedException {
+        Session taken = inherited;
+        inherited = null;
+        if (taken != null) {
+            try {
+                sessions.mark(taken);
+                return taken;
+            } catch (SQLException e) {
+                taken.abort();
+            }
+        }
+        watches++;
+        return connect();
     }
 
     /** Earlier leaders may have all the WAL senders, and an ordinary session needs none. */

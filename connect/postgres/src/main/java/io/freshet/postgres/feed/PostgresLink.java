@@ -56,14 +56,24 @@ public final class PostgresLink implements Connector.Link {
     /** One thread serves all connections, so each has let go of the outbox before the next begins. */
     private final ExecutorService feeding;
 
-    /** Starts to watch. The configuration must be the node's own. */
-    public PostgresLink(Env env, ClusterConfig cluster, SourceDef source, Connector.Host host) {
+    /**
+     * Starts to watch.
+     *
+     * @param cluster the node's own configuration
+     * @param last the link of the source's earlier definition, which this one closes
+     */
+    public PostgresLink(
+            Env env, ClusterConfig cluster, SourceDef source, Connector.Host host, @Nullable PostgresLink last) {
         Slot slot = Slot.of(source, cluster);
         LeaderMark mark = LeaderMark.of(source, cluster, () -> confirmLead(host));
         Activity activity = new Activity();
         this.watching = new Sessions(env.config(), mark);
         Servers servers =
                 new Servers(source, watching, slot, mark, Hold.of(source, cluster), host::log, activity::onLost);
+        if (last != null) {
+            servers.inherit(last.bench.servers());
+            last.close();
+        }
         this.bench = new Workbench(
                 env,
                 source,

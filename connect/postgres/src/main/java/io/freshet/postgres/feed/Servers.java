@@ -60,6 +60,18 @@ final class Servers {
         return lookouts.values();
     }
 
+    /** Before they are watched: takes over the sessions on which the proofs of an earlier definition's servers rest. */
+    void inherit(Servers earlier) {
+        if (earlier.source.resyncs() != source.resyncs()) {
+            return;
+        }
+        earlier.proven.forEach((was, watch) -> lookouts.forEach((server, lookout) -> {
+            if (lookout.inherit(Objects.requireNonNull(earlier.lookouts.get(was)), watch)) {
+                proven.put(server, Lookout.INHERITED);
+            }
+        }));
+    }
+
     /** Asks every server now, and waits this long for them. */
     Survey ask(Duration patience) throws InterruptedException {
         return since(ask(lookouts(), patience));

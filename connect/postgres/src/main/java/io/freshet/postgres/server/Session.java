@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 import org.postgresql.core.BaseConnection;
@@ -38,11 +39,17 @@ public final class Session implements AutoCloseable {
 
     private final Connection connection;
     private final Consumer<Session> onClosed;
-    private final Thread owner = Thread.currentThread();
+    private final @Nullable Thread owner;
+    private volatile boolean handedOver;
 
     Session(Connection connection, Consumer<Session> onClosed) {
+        this(connection, onClosed, Thread.currentThread());
+    }
+
+    private Session(Connection connection, Consumer<Session> onClosed, @Nullable Thread owner) {
         this.connection = connection;
         this.onClosed = onClosed;
+        this.owner = owner;
     }
 
     /** A string as SQL writes it. Sessions have {@code standard_conforming_strings} on. */
@@ -198,8 +205,18 @@ public final class Session implements AutoCloseable {
         }
     }
 
+    /** The same connection for another keeper. Closing this session then leaves it open. */
+    Session handOver(Consumer<Session> onSuccessorClosed) {
+        handedOver = true;
+        onClosed.accept(this);
+        return new Session(connection, onSuccessorClosed, null);
+    }
+
     /** Breaks the connection without waiting for the thread that uses it, which may be blocked in the driver. */
     public void abort() {
+        if (handedOver) {
+            return;
+        }
         onClosed.accept(this);
         try {
             connection.abort(Thread::startVirtualThread);
@@ -211,7 +228,7 @@ public final class Session implements AutoCloseable {
     /** Says goodbye, which spares the server's log a line, unless this is not the thread that opened the session. */
     @Override
     public void close() {
-        if (!owner.equals(Thread.currentThread())) {
+        if (handedOver || !Thread.currentThread().equals(owner)) {
             abort();
             return;
         }

@@ -96,6 +96,30 @@ public final class Sessions implements AutoCloseable {
         return open(server, timeout, properties);
     }
 
+    /** Takes over a session that others have opened. It must be {@link #mark marked} before it is used. */
+    public Session adopt(Session session) {
+        Session own = session.handOver(open::remove);
+        open.add(own);
+        return own;
+    }
+
+    /** Makes a session this leader's. */
+    public void mark(Session session) throws SQLException {
+        if (mark != null) {
+            mark.putOn(session);
+        }
+    }
+
+    /** Whether logins by these URLs are the same, though their passwords are sealed differently. */
+    public boolean areAlike(ServerUrl one, ServerUrl other) {
+        try {
+            return Urls.jdbcUrl(one).equals(Urls.jdbcUrl(other))
+                    && Urls.properties(one, config).equals(Urls.properties(other, config));
+        } catch (SQLException e) {
+            return false;
+        }
+    }
+
     /**
      * Lets every later session with this server be only with this run of it. DNS or a balancer may send each login to another,
      * and what one server says must never be combined with another's stream.
@@ -213,9 +237,7 @@ public final class Sessions implements AutoCloseable {
                 session.requireRun(run);
             }
             pinCurrency(server, session);
-            if (mark != null) {
-                mark.putOn(session);
-            }
+            mark(session);
             session.acceptAnyBytes();
             session.setTimeout(timeout);
             return session;

@@ -150,6 +150,18 @@ final class Following implements AutoCloseable {
                         + query(primary, "SELECT pg_current_wal_lsn()").getFirst() + "'");
     }
 
+    /** Has these servers recycle all that the primary has logged so far. */
+    void recycleLog(PostgresServer... some) {
+        String file =
+                query(primary, "SELECT pg_walfile_name(pg_current_wal_lsn())").getFirst();
+        String isKept = "SELECT name FROM pg_ls_waldir() WHERE name = '" + file + "'";
+        TestCluster.await("the log is recycled", () -> {
+            write("SELECT pg_switch_wal()");
+            Stream.of(some).forEach(server -> server.execute(name, "CHECKPOINT"));
+            return Stream.of(some).allMatch(server -> query(server, isKept).isEmpty());
+        });
+    }
+
     /** The primary's position, as a frontier. */
     String position() {
         return name + ":"

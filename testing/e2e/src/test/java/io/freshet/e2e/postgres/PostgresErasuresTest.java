@@ -266,15 +266,7 @@ class PostgresErasuresTest {
                 source.name,
                 "SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots",
                 "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots");
-        String file = source.query(source.primary, "SELECT pg_walfile_name(pg_current_wal_lsn())")
-                .getFirst();
-        String isKept = "SELECT name FROM pg_ls_waldir() WHERE name = '" + file + "'";
-        List<PostgresServer> both = List.of(source.primary, standby);
-        TestCluster.await("the log is recycled", () -> {
-            source.write("SELECT pg_switch_wal()");
-            both.forEach(server -> server.execute(source.name, "CHECKPOINT"));
-            return both.stream().allMatch(server -> source.query(server, isKept).isEmpty());
-        });
+        source.recycleLog(source.primary, standby);
     }
 
     /** It leaves the servers cut off. */

@@ -60,6 +60,11 @@ final class CatalogSync {
         this.controller = controller;
     }
 
+    /** Starts afresh, for the source as it is now defined. */
+    CatalogSync of(SourceDef latest) {
+        return new CatalogSync(env, latest, controller, stores);
+    }
+
     /** Checks with the controller's quorum that this is still the source's definition, and gives the catalog. Any thread may ask. */
     CompletableFuture<Catalog> confirm() {
         if (!controller.isConnected()) {

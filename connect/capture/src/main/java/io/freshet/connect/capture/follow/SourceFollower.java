@@ -43,6 +43,7 @@ public final class SourceFollower implements Feeder {
     private final Intake intake;
     private final CatalogSync catalog;
     private final Supplier<@Nullable String> shortage;
+    private final Connector connector;
     private final Connector.Link link;
     private final SourceMeters meters;
     private final Timer reporter;
@@ -72,14 +73,28 @@ public final class SourceFollower implements Feeder {
             ControllerClient controller,
             FrozenViews stores,
             Supplier<@Nullable String> shortage) {
+        this(env, source, intake, connector, new CatalogSync(env, source, controller, stores), shortage, null);
+    }
+
+    private SourceFollower(
+            Env env,
+            SourceDef source,
+            Intake intake,
+            Connector connector,
+            CatalogSync catalog,
+            Supplier<@Nullable String> shortage,
+            Connector.@Nullable Link last) {
         this.env = env;
+        this.connector = connector;
         this.source = source;
         this.intake = intake;
-        this.catalog = new CatalogSync(env, source, controller, stores);
+        this.catalog = catalog;
         this.shortage = shortage;
         this.standing = intake.standing();
         this.relapses = new Relapses(env);
-        this.link = connector.link(env, source, new Host());
+        this.link = last == null
+                ? connector.link(env, source, new Host())
+                : connector.relink(last, env, source, new Host());
         this.meters = new SourceMeters(env.metrics(), source);
         this.reporter = env.every(REPORT_PERIOD, this::report);
         this.hasLeftovers = intake.isInTransaction();
@@ -103,11 +118,21 @@ public final class SourceFollower implements Feeder {
     }
 
     @Override
+    public Feeder redefine(SourceDef latest) {
+        stopFeeding();
+        return new SourceFollower(env, latest, intake, connector, catalog.of(latest), shortage, link);
+    }
+
+    @Override
     public void stop() {
+        stopFeeding();
+        link.close();
+    }
+
+    private void stopFeeding() {
         current.close();
         reporter.cancel();
         meters.close();
-        link.close();
     }
 
     private Try newTry() {

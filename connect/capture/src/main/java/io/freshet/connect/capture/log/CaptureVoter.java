@@ -5,6 +5,7 @@ import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.consensus.Restore;
 import io.freshet.consensus.StateMachine;
 import io.freshet.core.Check;
+import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.source.log.LogEntry;
@@ -12,8 +13,8 @@ import io.freshet.source.state.Overlay;
 import io.freshet.source.state.Table;
 import io.freshet.source.wire.FeedProtocol;
 import io.freshet.storage.SpillingMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A voter of one followed source's log. While it leads, it has a {@link Feeder}. */
@@ -21,12 +22,14 @@ public final class CaptureVoter implements StateMachine<Boolean> {
     private final Env env;
     private final CapturedTables tables;
     private final ReplicatedGroup<Boolean> group;
-    private Function<Intake, Feeder> feeders;
+    private final BiFunction<SourceDef, Intake, Feeder> feeders;
+    private SourceDef source;
     private @Nullable Intake intake;
 
     /** Joins the group. The loop must have files and protocols that no other source's voter shares. */
-    public CaptureVoter(Env env, Function<Intake, Feeder> feeders) {
+    public CaptureVoter(Env env, SourceDef source, BiFunction<SourceDef, Intake, Feeder> feeders) {
         this.env = env;
+        this.source = source;
         this.feeders = feeders;
         this.group = ReplicatedGroup.start(env, this);
         this.tables = new CapturedTables(env, group.storage());
@@ -49,11 +52,11 @@ public final class CaptureVoter implements StateMachine<Boolean> {
         return bytes;
     }
 
-    /** Replaces the feeder, now and in later leaderships. */
-    public void feedFrom(Function<Intake, Feeder> others) {
-        feeders = others;
+    /** Feeds by this definition, now and in later leaderships. */
+    public void redefine(SourceDef latest) {
+        source = latest;
         if (intake != null && intake.isLeading()) {
-            intake.feedFrom(others);
+            intake.redefine(latest);
         } else {
             stopFeeding();
         }
@@ -104,7 +107,7 @@ public final class CaptureVoter implements StateMachine<Boolean> {
     public void onLeadershipGained(long term) {
         if (intake == null || !intake.resume()) {
             intake = new Intake(env, group, tables);
-            intake.feedFrom(feeders);
+            intake.feedFrom(led -> feeders.apply(source, led));
         }
     }
 

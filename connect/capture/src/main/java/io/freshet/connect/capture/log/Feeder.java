@@ -3,6 +3,7 @@ package io.freshet.connect.capture.log;
 import io.freshet.connect.api.Connector;
 import io.freshet.connect.api.ProbeReadings;
 import io.freshet.connect.api.ReusedPositions;
+import io.freshet.plan.SourceDef;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,9 @@ public interface Feeder {
 
     /** As {@link Connector.Link#checkAwaited}, but it answers on the loop. */
     void checkAwaited(Consumer<Boolean> answer);
+
+    /** Stops, and gives the feeder for the source as it is now defined. */
+    Feeder redefine(SourceDef latest);
 
     /** The leadership has ended. */
     void stop();

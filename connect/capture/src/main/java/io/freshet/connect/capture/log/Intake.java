@@ -6,6 +6,7 @@ import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.core.Check;
 import io.freshet.core.ClusterVersion;
 import io.freshet.core.storage.RowMapView;
+import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
@@ -196,11 +197,12 @@ public final class Intake {
     }
 
     void feedFrom(Function<Intake, Feeder> feeders) {
-        if (feeder != null) {
-            feeder.stop();
-            verdicts.dismiss();
-        }
         feeder = feeders.apply(this);
+    }
+
+    void redefine(SourceDef latest) {
+        verdicts.dismiss();
+        feeder = Check.notNull(feeder, "the feeder").redefine(latest);
     }
 
     /** Says whether a command that is about to be applied is the feeder's. Another leader's stops it, unless it changes no table. */
