@@ -21,6 +21,10 @@ public record Selection(List<TableColumns> tables, KeyRange range, int slices) {
         return KeyRange.indexOf(keyHash << Integer.SIZE, slices);
     }
 
+    public boolean has(long tableId) {
+        return tables.stream().anyMatch(table -> table.tableId() == tableId);
+    }
+
     /** A table, and the places of the wanted columns in the order wanted. There may be none. */
     public record TableColumns(long tableId, int[] columns, Padding padding) {
         /** Of a table that has never had a column added. */

@@ -7,6 +7,7 @@ import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
 import io.freshet.source.client.PrimaryProbe;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public interface SourceProbe {
     /** What round one gives if only the verdict can tell, which is then never {@link Verdict.Stood}. */
     long UNKNOWN_POSITION = -1;
+
+    /** How long one {@link #holdSeal} lasts. */
+    Duration SEAL_HOLD = Duration.ofSeconds(3);
 
     /** A probe for one loop. It connects at once, and follows the primary by itself. */
     static SourceProbe connect(Env env, String source) {
@@ -71,6 +75,19 @@ public interface SourceProbe {
 
     /** Tells the source, if it has a primary, of a definition that the catalog has. */
     default void announce(TableDef table) {}
+
+    /**
+     * For the controller alone. Hears of the big transactions that views should compute ahead, oldest first: at each change, ten times a
+     * second while there are any, and as none when the primary is lost. The seal of each waits a second for {@link #holdSeal} or {@link
+     * #releaseSeal}.
+     */
+    default void watchBigTransactions(Consumer<List<BigTransaction>> listener) {}
+
+    /** Has the transaction's seal wait for {@link #SEAL_HOLD} from now, within the source's own bound. */
+    default void holdSeal(BigTransaction.Id id) {}
+
+    /** Lets the transaction commit as soon as it is logged. Later holds are ignored. */
+    default void releaseSeal(BigTransaction.Id id) {}
 
     /** Whether a primary has been heard from in the last 300 ms or so. If not, an attempt is futile. */
     boolean isResponsive();

@@ -10,6 +10,7 @@ import io.freshet.sim.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -39,12 +40,18 @@ class RandomFaultsTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void everyAnswerFitsOneSerialHistory(long seed) {
-        new Run(seed).runAndCheck();
+        new Run(seed, false).runAndCheck();
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void readingAheadEndsOnTheSameRows(long seed) {
+        new Run(seed, true).runAndCheck();
     }
 
     @Test
     void aSeedReplaysExactly() {
-        assertThat(new Run(99).runAndCheck()).isEqualTo(new Run(99).runAndCheck());
+        assertThat(new Run(99, false).runAndCheck()).isEqualTo(new Run(99, false).runAndCheck());
     }
 
     /** A transaction, the digests that it was answered, and the newest position acknowledged before it began. */
@@ -58,12 +65,14 @@ class RandomFaultsTest {
         private final List<Finished> positionless = new ArrayList<>();
 
         private final TreeMap<Long, Integer> contentsSeen = new TreeMap<>();
+        private final boolean prepares;
         private long lastAcknowledged;
         private long lastMoment;
         private int busySessions;
         private boolean stopped;
 
-        Run(long seed) {
+        Run(long seed, boolean prepares) {
+            this.prepares = prepares;
             source = new SimulatedSource(
                     seed,
                     Ledger.SCHEMA,
@@ -74,7 +83,9 @@ class RandomFaultsTest {
                     "storage.memory_bytes",
                     seed % 5 < 2 ? 10_000 : 1 << 30,
                     "source.window_bytes",
-                    seed % 2 == 0 ? 30_000 : 3_000_000);
+                    seed % 2 == 0 ? 30_000 : 3_000_000,
+                    "source.prepare_rows",
+                    prepares ? 100 + 400 * (seed % 3) : 50_000);
             sim = source.sim;
         }
 
@@ -88,6 +99,14 @@ class RandomFaultsTest {
             }
             source.client.every(Duration.ofMillis(25), this::findMoment);
             Watcher watcher = new Watcher();
+            AheadWatcher shadow = prepares
+                    ? new AheadWatcher(
+                            source,
+                            source.client,
+                            source.sql.table("accounts").id(),
+                            () -> lastMoment,
+                            this::onRowsSeen)
+                    : null;
             List<String> nodes = new ArrayList<>(VOTERS);
             nodes.addAll(REPLICAS);
             FaultInjector faults = new FaultInjector(sim, nodes, List.of("client", "other"));
@@ -99,10 +118,17 @@ class RandomFaultsTest {
             sim.runUntil(() -> busySessions == 0);
             long head = source.head();
             sim.runUntil(() -> watcher.position == head);
+            if (shadow != null) {
+                sim.runUntil(() -> shadow.position == head && !shadow.isAhead());
+            }
             sim.runUntil(
                     () -> nodes.stream().allMatch(node -> source.status(node).position() == head));
             checkHistory(head);
             return sim.fingerprint();
+        }
+
+        private void onRowsSeen(long position, Map<List<Long>, Long> rows) {
+            assertThat(contentsSeen.put(position, rows.hashCode())).isIn(null, rows.hashCode());
         }
 
         private void checkHistory(long head) {
@@ -188,6 +214,9 @@ class RandomFaultsTest {
                 Consumer<TransactionResult> next = result -> sim.after(Duration.ZERO, () -> onResult(result, commits));
                 if (commits) {
                     commitSent = sim.elapsed();
+                    if (prepares && sim.random().nextInt(20) == 0) {
+                        transaction.prepare(Prepare.ON);
+                    }
                     transaction.commit(rest, next);
                 } else {
                     transaction.execute(rest.subList(0, 1), next);
@@ -258,8 +287,7 @@ class RandomFaultsTest {
                 boolean arrived = contents.completed == streams.size();
                 if (arrived && target > position) {
                     position = target;
-                    Integer earlier = contentsSeen.put(position, contents.rows.hashCode());
-                    assertThat(earlier).isIn(null, contents.rows.hashCode());
+                    onRowsSeen(position, contents.rows);
                 }
                 if (contents.notKept
                         || streams.isEmpty()

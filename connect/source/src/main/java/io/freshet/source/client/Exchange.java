@@ -59,7 +59,8 @@ final class Exchange extends WriteRequest<WriterProtocol.Request, WriterProtocol
                 then,
                 commits() ? transaction.id() : null,
                 transaction.patienceNanos(),
-                transaction.takesTurns());
+                transaction.takesTurns(),
+                transaction.prepare());
     }
 
     @Override

@@ -3,9 +3,11 @@ package io.freshet.source.client;
 import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.core.Check;
+import io.freshet.core.ClusterVersion;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
+import io.freshet.source.BigTransaction;
 import io.freshet.source.SourceProbe;
 import io.freshet.source.wire.ProbeProtocol;
 import java.time.Duration;
@@ -32,6 +34,8 @@ public final class PrimaryProbe implements SourceProbe {
     private boolean insists;
     private boolean forgotten;
     private Consumer<TableDef> onOverdueFence = _ -> {};
+    private @Nullable Consumer<List<BigTransaction>> onBigTransactions;
+    private boolean isWatchingBig;
     private long nextId;
 
     public PrimaryProbe(Env env, String source) {
@@ -43,6 +47,7 @@ public final class PrimaryProbe implements SourceProbe {
     public Attempt begin(Duration hold, LongConsumer position) {
         Round attempt = new Round(nextId++, position);
         attempts.put(attempt.id, attempt);
+        startWatchingBig();
         attempt.inSession = link.isWritable() && link.send(new ProbeProtocol.Hold(attempt.id, hold.toNanos()));
         return attempt;
     }
@@ -94,6 +99,35 @@ public final class PrimaryProbe implements SourceProbe {
     @Override
     public void announce(TableDef table) {
         link.send(new ProbeProtocol.Announce(table));
+    }
+
+    @Override
+    public void watchBigTransactions(Consumer<List<BigTransaction>> listener) {
+        onBigTransactions = listener;
+        startWatchingBig();
+    }
+
+    @Override
+    public void holdSeal(BigTransaction.Id id) {
+        link.send(new ProbeProtocol.HoldSeal(id));
+    }
+
+    @Override
+    public void releaseSeal(BigTransaction.Id id) {
+        link.send(new ProbeProtocol.ReleaseSeal(id));
+    }
+
+    /** It is tried with each attempt too, since the cluster's version may rise during a session. */
+    private void startWatchingBig() {
+        if (!isWatchingBig && onBigTransactions != null && ClusterVersion.spoken() >= 7) {
+            isWatchingBig = link.send(new ProbeProtocol.WatchBigTransactions());
+        }
+    }
+
+    private void tellOfBig(List<BigTransaction> open) {
+        if (onBigTransactions != null) {
+            onBigTransactions.accept(open);
+        }
     }
 
     @Override
@@ -166,6 +200,8 @@ public final class PrimaryProbe implements SourceProbe {
             if (insists) {
                 link.send(new ProbeProtocol.Recall(bookmark));
             }
+            isWatchingBig = false;
+            startWatchingBig();
             questions.keySet().forEach(id -> link.send(new ProbeProtocol.Summarize(id)));
         }
 
@@ -183,6 +219,7 @@ public final class PrimaryProbe implements SourceProbe {
                     }
                 }
                 case ProbeProtocol.LossAccepted _ -> {}
+                case ProbeProtocol.BigTransactions(List<BigTransaction> open) -> tellOfBig(open);
                 case ProbeProtocol.Verdict verdict -> conclude(verdict.id(), verdict.stillTheHead());
                 case ProbeProtocol.FenceOverdue(TableDef table) -> onOverdueFence.accept(table);
                 case ProbeProtocol.Freed(long tableId) ->
@@ -193,6 +230,7 @@ public final class PrimaryProbe implements SourceProbe {
 
         @Override
         public void onDisconnected() {
+            tellOfBig(List.of());
             List<Round> cutShort = List.copyOf(attempts.values());
             cutShort.forEach(attempt -> attempt.inSession = false);
             cutShort.stream()

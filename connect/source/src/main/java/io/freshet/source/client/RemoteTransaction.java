@@ -2,9 +2,11 @@ package io.freshet.source.client;
 
 import io.freshet.consensus.client.Requester;
 import io.freshet.consensus.write.TransactionId;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.source.Operation;
+import io.freshet.source.Prepare;
 import io.freshet.source.Transaction;
 import io.freshet.source.TransactionResult;
 import io.freshet.source.wire.WriterProtocol;
@@ -54,6 +56,7 @@ final class RemoteTransaction implements Transaction {
     private long heldSteps;
     private @Nullable TransactionId id;
     private @Nullable Requester requester;
+    private @Nullable Prepare prepare;
     private @Nullable Exchange inFlight;
     private int callsInFlight;
     private int reruns;
@@ -89,6 +92,16 @@ final class RemoteTransaction implements Transaction {
     public void identify(TransactionId known) {
         id = known;
         hasWrites = true;
+    }
+
+    @Nullable
+    Prepare prepare() {
+        return prepare;
+    }
+
+    @Override
+    public void prepare(Prepare wish) {
+        prepare = wish == Prepare.DEFAULT || ClusterVersion.spoken() < 7 ? null : wish;
     }
 
     @Override

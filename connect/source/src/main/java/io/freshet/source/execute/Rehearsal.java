@@ -75,7 +75,7 @@ public final class Rehearsal {
         }
         Codec<WriterProtocol.Request> codec = WriterProtocol.PROTOCOL.requests();
         return (WriterProtocol.Run) codec.decode(codec.encode(new WriterProtocol.Run(
-                new Stamp(0, 0, Stamp.Attempt.FIRST), 0, 0, steps, WriterProtocol.Then.COMMIT, null, 0, false)));
+                new Stamp(0, 0, Stamp.Attempt.FIRST), 0, 0, steps, WriterProtocol.Then.COMMIT, null, 0, false, null)));
     }
 
     private static List<Write> writes() {

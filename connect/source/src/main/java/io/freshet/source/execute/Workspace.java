@@ -64,7 +64,8 @@ public final class Workspace {
         return bytes;
     }
 
-    private long loggedRows() {
+    /** At least the number of changes that committing it would log. */
+    public long loggedRows() {
         long rows = 0;
         for (TableWork work : tables) {
             rows += work.loggedRows();

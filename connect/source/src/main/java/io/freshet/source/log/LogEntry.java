@@ -8,6 +8,7 @@ import io.freshet.plan.KeyEncoder;
 import io.freshet.plan.Padding;
 import io.freshet.plan.TableDef;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One command of a source's replicated group. Only whole transactions and seals take positions. */
@@ -29,22 +30,68 @@ public sealed interface LogEntry {
             @Since(7) @Nullable Long joint)
             implements LogEntry {}
 
-    /**
-     * Part of a big transaction, which has no effect until its {@link Seal}. There is one such transaction at a time,
-     * and no entry between its pieces changes a row that it read or wrote.
-     *
-     * @param emptiedTables tables that the transaction empties; their rows follow as deletes, for readers of the log
-     */
-    @Tag(2)
-    record Piece(long[] emptiedTables, byte[] changes) implements LogEntry {}
+    /** Begins a big transaction, which its later entries name by this one's sequence number. Several may be open. */
+    @Tag(150)
+    @Since(7)
+    record Begin() implements LogEntry {}
 
     /**
-     * Commits the pieces since the last seal or discard, as one transaction.
+     * Part of a big transaction, which has no effect until its {@link Seal}. Until the transaction ends, no other changes a row that it has.
      *
-     * @param firstPiece the first one's sequence number
+     * @param emptiedTables tables that the transaction empties; their rows follow as deletes, for readers of the log
+     * @param start that of its {@link Begin}. If there was none, no other big transaction is open.
+     */
+    @Tag(2)
+    record Piece(
+            long[] emptiedTables,
+            byte[] changes,
+            @Since(7) @Nullable Long start) implements LogEntry {
+        public Piece(long[] emptiedTables, byte[] changes) {
+            this(emptiedTables, changes, null);
+        }
+
+        /** Whether it is part of a transaction that has this first entry, and was open when the piece was logged. */
+        public boolean isOf(long transaction) {
+            return start == null || start == transaction;
+        }
+    }
+
+    /** The big transaction has no more pieces. */
+    @Tag(151)
+    @Since(7)
+    record Logged(long start) implements LogEntry {}
+
+    /** Forgets one big transaction's pieces. */
+    @Tag(152)
+    @Since(7)
+    record Abort(long start) implements LogEntry {}
+
+    /** Commits a big transaction's pieces, at one position. */
+    interface Sealing {
+        /** The sequence number of the transaction's first entry. */
+        long firstPiece();
+
+        /** Whether the pieces may change such a table. */
+        default boolean mayChange(LongPredicate table) {
+            return true;
+        }
+    }
+
+    /**
+     * The seal of a built-in source.
+     *
+     * @param tables if given, the pieces change no others
      */
     @Tag(3)
-    record Seal(long firstPiece, List<Receipt> receipts) implements LogEntry {}
+    record Seal(
+            long firstPiece,
+            List<Receipt> receipts,
+            @Since(7) @Nullable List<Long> tables) implements LogEntry, Sealing {
+        @Override
+        public boolean mayChange(LongPredicate table) {
+            return tables == null || tables.stream().anyMatch(table::test);
+        }
+    }
 
     /**
      * Whole transactions of a source whose positions are sparse. With none, it takes a built-in source to a fresh range.
@@ -57,9 +104,9 @@ public sealed interface LogEntry {
 
     /** A {@link Seal} of a source whose positions are sparse. */
     @Tag(5)
-    record SparseSeal(long firstPiece, long position) implements LogEntry {}
+    record SparseSeal(long firstPiece, long position) implements LogEntry, Sealing {}
 
-    /** Forgets the pieces since the last seal or discard. */
+    /** Forgets the pieces of every big transaction that is open. */
     @Tag(6)
     record Discard() implements LogEntry {}
 
@@ -133,13 +180,21 @@ public sealed interface LogEntry {
         }
     }
 
+    /** Whether it forgets the open big transaction that has this first entry. */
+    default boolean discards(long start) {
+        return this instanceof Discard || (this instanceof Abort abort && abort.start() == start);
+    }
+
     /** The entry as replicas need it. */
     default LogEntry withoutReceipts() {
         return switch (this) {
             case Commits commits ->
                 new Commits(commits.ends(), commits.changes(), List.of(), commits.completes(), null);
-            case Seal seal -> new Seal(seal.firstPiece(), List.of());
-            case Piece _,
+            case Seal seal -> new Seal(seal.firstPiece(), List.of(), seal.tables());
+            case Begin _,
+                    Logged _,
+                    Abort _,
+                    Piece _,
                     Discard _,
                     Define _,
                     Retire _,
@@ -167,7 +222,10 @@ public sealed interface LogEntry {
             case Seal _ -> before + 1;
             case SparseCommits commits -> commits.head();
             case SparseSeal seal -> seal.position();
-            case Piece _,
+            case Begin _,
+                    Logged _,
+                    Abort _,
+                    Piece _,
                     Discard _,
                     Define _,
                     Retire _,

@@ -54,8 +54,10 @@ final class EntryFilter {
                         commits.positions(), ends, cut(commits.changes(), ends), commits.head());
             }
             case LogEntry.Piece piece ->
-                new LogEntry.Piece(piece.emptiedTables(), cut(piece.changes(), new int[] {piece.changes().length}));
-            case LogEntry.Seal _, LogEntry.SparseSeal _, LogEntry.Discard _ -> whole.entry();
+                new LogEntry.Piece(
+                        piece.emptiedTables(), cut(piece.changes(), new int[] {piece.changes().length}), piece.start());
+            case LogEntry.Begin _, LogEntry.Logged _, LogEntry.Sealing _, LogEntry.Abort _, LogEntry.Discard _ ->
+                whole.entry();
             default -> NOTHING;
         };
         return new CommittedEntry(whole.parentLineage(), whole.point(), entry);

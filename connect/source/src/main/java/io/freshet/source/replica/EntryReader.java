@@ -21,8 +21,13 @@ final class EntryReader implements LogWalk.Entries {
     }
 
     LogWalk walk(ReadProtocol.LogRange range) {
-        long found = log.sequenceAt(range.after());
-        return new LogWalk(this, found < 0 ? -1 : Math.max(found, sequenceAt(range.after())), range);
+        return new LogWalk(this, startOf(range.after()), range);
+    }
+
+    /** See {@link ReplicaLog#sequenceAt}. */
+    long startOf(long position) {
+        long found = log.sequenceAt(position);
+        return found < 0 ? -1 : Math.max(found, sequenceAt(position));
     }
 
     @Override

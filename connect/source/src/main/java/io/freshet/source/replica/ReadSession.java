@@ -110,6 +110,8 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
             case ReadProtocol.ReadSnapshot snapshot -> snapshot.upto();
             case ReadProtocol.ReadChanges changes -> changes.range().after();
             case ReadProtocol.ReadLog whole -> whole.range().after();
+            case ReadProtocol.ReadEntries page -> page.upto();
+            case ReadProtocol.Locate locate -> locate.upto();
         };
     }
 
@@ -210,7 +212,9 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
         ReadProtocol.Read read = reads.removeFirst();
         ReadProtocol.Read rest = chunk.rest();
         if (rest == null) {
-            lastPosition = read instanceof ReadProtocol.ReadLog ? Long.MAX_VALUE : read.upto();
+            lastPosition = read instanceof ReadProtocol.ReadSnapshot || read instanceof ReadProtocol.ReadChanges
+                    ? read.upto()
+                    : Long.MAX_VALUE;
             active = null;
         } else {
             reads.addFirst(rest);
@@ -223,8 +227,20 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
         return switch (read) {
             case ReadProtocol.ReadSnapshot snapshot ->
                 new SnapshotRead(snapshot, selected, NarrowedRead.of(narrowing), replica, env.disk(), entries);
-            case ReadProtocol.ReadChanges changes -> new ChangesRead(changes, entries.walk(changes.range()), selected);
+            case ReadProtocol.ReadChanges changes ->
+                new ChangesRead(changes, entries.walk(changes.range()).onlyOf(selected.selection()), selected);
             case ReadProtocol.ReadLog whole -> new LogRead(whole.range(), entries, replica.database());
+            case ReadProtocol.ReadEntries page ->
+                new EntriesRead(page, entries, selected.selection(), replica.database());
+            case ReadProtocol.Locate locate -> () -> locate(locate);
         };
+    }
+
+    private ActiveRead.Step locate(ReadProtocol.Locate question) {
+        long replayed = replica.database().point().sequence();
+        ReadProtocol.Located answer = new ReadProtocol.Located(
+                Math.min(entries.startOf(question.upto()), replayed),
+                question.start() <= replayed && !replica.database().isOpen(question.start()));
+        return answer.sequence() < 0 ? new ActiveRead.NotKept() : new ActiveRead.Work(() -> Optional.of(answer), false);
     }
 }

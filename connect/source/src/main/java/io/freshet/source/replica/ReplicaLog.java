@@ -12,8 +12,10 @@ import io.freshet.storage.Storage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,9 @@ final class ReplicaLog {
     private final long clockOffsetMicros;
     /** In order, and never empty. The first is where the kept log starts. */
     private final List<Mark> marks = new ArrayList<>();
+
+    /** The big transactions that have begun by name, as far as the entries since the start show. */
+    private final Set<Long> begun = new HashSet<>();
 
     private @Nullable Boolean amidPieces;
     private long bytesSinceMark;
@@ -121,6 +126,7 @@ final class ReplicaLog {
         marks.clear();
         marks.add(new Mark(point.sequence(), point.head(), nowMicros(), null));
         amidPieces = null;
+        begun.clear();
     }
 
     void truncateAfter(LogPoint point) {
@@ -130,6 +136,7 @@ final class ReplicaLog {
         window.reset(point);
         marks.removeIf(mark -> mark.sequence() > point.sequence());
         amidPieces = marks.getLast().amidPieces();
+        begun.removeIf(start -> start > point.sequence());
     }
 
     /** Gives up the entries up to the last mark that is not after this sequence number. */
@@ -262,8 +269,14 @@ final class ReplicaLog {
         CommittedEntry entry = stored.entry();
         window.add(entry);
         switch (entry.entry()) {
-            case LogEntry.Piece _ -> amidPieces = true;
-            case LogEntry.Seal _, LogEntry.SparseSeal _, LogEntry.Discard _ -> amidPieces = null;
+            case LogEntry.Begin _ -> open(entry.point().sequence());
+            case LogEntry.Piece piece -> open(piece.start());
+            case LogEntry.Sealing seal -> close(seal.firstPiece());
+            case LogEntry.Abort abort -> close(abort.start());
+            case LogEntry.Discard _ -> {
+                begun.clear();
+                amidPieces = null;
+            }
             default -> {}
         }
         bytesAdded += entry.byteSize();
@@ -274,6 +287,18 @@ final class ReplicaLog {
             marks.add(new Mark(entry.point().sequence(), entry.point().head(), stored.wallMicros(), amidPieces));
             bytesSinceMark = 0;
         }
+    }
+
+    private void open(@Nullable Long start) {
+        amidPieces = true;
+        if (start != null) {
+            begun.add(start);
+        }
+    }
+
+    private void close(long start) {
+        begun.remove(start);
+        amidPieces = begun.isEmpty() ? null : Boolean.TRUE;
     }
 
     private static List<Stored> decode(SegmentLog.Page page) {

@@ -16,15 +16,20 @@ import io.freshet.storage.SpillingMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The state that a source's log has built: its tables, the big transaction on its way, and the writers' receipts. */
+/** The state that a source's log has built: its tables, the big transactions on their way, and the writers' receipts. */
 public final class Database implements MapOwner {
     final Long2ObjectLinkedOpenHashMap<Table> tables = new Long2ObjectLinkedOpenHashMap<>();
-    /** The pieces so far, by table. */
+    /** The pieces so far, by table, of the big transaction that has no {@link LogEntry.Begin}. */
     final Long2ObjectLinkedOpenHashMap<Overlay> staged = new Long2ObjectLinkedOpenHashMap<>();
+
+    /** The same for each of those that have one, by its sequence number. */
+    final Map<Long, Long2ObjectLinkedOpenHashMap<Overlay>> begun = new LinkedHashMap<>();
 
     private final Receipts receipts = new Receipts();
     private final Landings landings = new Landings();
@@ -77,6 +82,7 @@ public final class Database implements MapOwner {
     public void forEachMap(Consumer<SpillingMap> visitor) {
         tables.values().forEach(table -> table.forEachMap(visitor));
         staged.values().forEach(overlay -> visitor.accept(overlay.entries));
+        begun.values().forEach(pieces -> pieces.values().forEach(overlay -> visitor.accept(overlay.entries)));
         visitor.accept(archive.entries);
     }
 
@@ -110,7 +116,12 @@ public final class Database implements MapOwner {
 
     /** Whether a big transaction is on its way. */
     public boolean hasStaged() {
-        return firstPiece != 0 || !staged.isEmpty();
+        return firstPiece != 0 || !staged.isEmpty() || !begun.isEmpty();
+    }
+
+    /** Whether the big transaction that has this first entry has begun and not ended. */
+    public boolean isOpen(long start) {
+        return start == firstPiece || begun.containsKey(start);
     }
 
     /** Notes that the big transaction on its way keeps a row as it is. Other copies of the log need not know. */
@@ -157,6 +168,8 @@ public final class Database implements MapOwner {
                     landings.add(commits.joint(), next.point().head());
                 }
             }
+            case LogEntry.Begin _ -> begun.put(next.point().sequence(), new Long2ObjectLinkedOpenHashMap<>());
+            case LogEntry.Abort(long start) -> begun.remove(start);
             case LogEntry.Piece piece -> stage(piece, next.point().sequence());
             case LogEntry.Seal seal -> {
                 publishStaged(seal.firstPiece());
@@ -175,13 +188,20 @@ public final class Database implements MapOwner {
                 doubt = doubting.doubt();
                 hasUncheckedCommits = doubt == Doubt.WITNESSED || (hasUncheckedCommits && doubt != Doubt.NONE);
             }
-            case LogEntry.SparseCommits _, LogEntry.Fill _, LogEntry.Load _, LogEntry.Delivered _ -> {}
+            case LogEntry.SparseCommits _,
+                    LogEntry.Fill _,
+                    LogEntry.Load _,
+                    LogEntry.Delivered _,
+                    LogEntry.Logged _ -> {}
             case LogEntry.Forget forget -> {
                 tables.remove(forget.tableId());
                 staged.remove(forget.tableId());
             }
             case LogEntry.SparseSeal seal -> publishStaged(seal.firstPiece());
-            case LogEntry.Discard _ -> discardStaged();
+            case LogEntry.Discard _ -> {
+                discardStaged();
+                begun.clear();
+            }
             case LogEntry.Define define -> table(define.table().id()).define(define.table());
             case LogEntry.Retire retire -> table(retire.tableId()).retire();
             case LogEntry.Purge purge -> table(purge.tableId()).purge();
@@ -249,20 +269,23 @@ public final class Database implements MapOwner {
     }
 
     private void stage(LogEntry.Piece piece, long sequence) {
-        if (firstPiece == 0) {
+        Long start = piece.start();
+        if (start == null && firstPiece == 0) {
             firstPiece = sequence;
         }
+        Long2ObjectLinkedOpenHashMap<Overlay> overlays =
+                start == null ? staged : Check.notNull(begun.get(start), "a piece's transaction");
         for (long tableId : piece.emptiedTables()) {
-            staged.put(tableId, Overlay.expecting(tableId, Changes.of(piece.changes()), true));
+            overlays.put(tableId, Overlay.expecting(tableId, Changes.of(piece.changes()), true));
         }
         Changes ahead = Changes.of(piece.changes());
         Changes change = Changes.of(piece.changes());
         long[] places = new long[Table.MOST_EXPECTED];
         for (int expected = 0; change.next(); expected--) {
-            Overlay overlay = staged.get(change.tableId());
+            Overlay overlay = overlays.get(change.tableId());
             if (overlay == null) {
                 overlay = Overlay.expecting(change.tableId(), Changes.of(piece.changes()), false);
-                staged.put(change.tableId(), overlay);
+                overlays.put(change.tableId(), overlay);
             }
             // A captured transaction's keys come in no order, so each would miss the cache by itself.
             if (expected == 0) {
@@ -277,8 +300,11 @@ public final class Database implements MapOwner {
     }
 
     private void publishStaged(long first) {
-        Check.that(first == firstPiece, "sealing pieces from %d, not %d", first, firstPiece);
-        staged.long2ObjectEntrySet().forEach(entry -> table(entry.getLongKey()).publish(entry.getValue()));
+        Check.that(isOpen(first), "sealing pieces from %d, where none begin", first);
+        Long2ObjectLinkedOpenHashMap<Overlay> overlays = first == firstPiece ? staged : begun.remove(first);
+        Check.notNull(overlays, "a seal's pieces")
+                .long2ObjectEntrySet()
+                .forEach(entry -> table(entry.getLongKey()).publish(entry.getValue()));
         discardStaged();
     }
 

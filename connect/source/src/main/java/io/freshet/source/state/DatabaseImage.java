@@ -13,6 +13,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Database} at one point, read out in pieces: a checkpoint, or the start of a new replica. */
@@ -45,11 +47,10 @@ public final class DatabaseImage implements Checkpoint {
                     table.id(), table.definition(), table.isRetired(), indexes, table.rowCount(), table.isPurged()));
             addMapsOf(table);
         }
-        List<ImagePiece.StagedHeader> staged = new ArrayList<>();
-        database.staged.forEach((Long tableId, Overlay overlay) -> {
-            staged.add(new ImagePiece.StagedHeader(tableId, overlay.hidesTable(), overlay.addedRows()));
-            add(new ImagePiece.Staged(tableId), overlay.entries);
-        });
+        List<ImagePiece.StagedHeader> staged = addStaged(database.staged, ImagePiece.Staged::new);
+        List<ImagePiece.BegunHeader> begun = new ArrayList<>();
+        database.begun.forEach((start, overlays) -> begun.add(
+                new ImagePiece.BegunHeader(start, addStaged(overlays, table -> new ImagePiece.Begun(start, table)))));
         add(new ImagePiece.Archived(), database.archive.entries);
         List<Landings.Landing> landings = database.landings().all();
         first.add(new ImagePiece.Header(
@@ -62,7 +63,8 @@ public final class DatabaseImage implements Checkpoint {
                 database.receipts().fates().image(),
                 database.doubt(),
                 database.hasUncheckedCommits(),
-                landings.isEmpty() ? null : landings));
+                landings.isEmpty() ? null : landings,
+                begun.isEmpty() ? null : begun));
     }
 
     /** Adds the entries that led up to it, so that a voter which starts from it can still feed a replica that lacks them. */
@@ -110,6 +112,16 @@ public final class DatabaseImage implements Checkpoint {
     @Override
     public boolean isThreadSafe() {
         return true;
+    }
+
+    private List<ImagePiece.StagedHeader> addStaged(
+            Map<Long, Overlay> overlays, LongFunction<ImagePiece.MapName> name) {
+        List<ImagePiece.StagedHeader> headers = new ArrayList<>();
+        overlays.forEach((tableId, overlay) -> {
+            headers.add(new ImagePiece.StagedHeader(tableId, overlay.hidesTable(), overlay.addedRows()));
+            add(name.apply(tableId), overlay.entries);
+        });
+        return headers;
     }
 
     private void addMapsOf(Table table) {

@@ -13,12 +13,14 @@ import io.freshet.source.log.Overflow;
 import io.freshet.storage.MapOwner;
 import io.freshet.storage.MapPiece;
 import io.freshet.storage.SpillingMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a new {@link Database} from the pieces of a {@link DatabaseImage}. */
@@ -117,11 +119,25 @@ public final class DatabaseLoader implements MapOwner {
         }
         saved.tables().forEach(table -> restore(database.table(table.id()), table));
         database.archive = new Archive(map(new ImagePiece.Archived()));
-        for (ImagePiece.StagedHeader staged : saved.staged()) {
-            SpillingMap entries = map(new ImagePiece.Staged(staged.tableId()));
-            database.staged.put(staged.tableId(), new Overlay(entries, staged.hidesTable(), staged.addedRows()));
+        database.staged.putAll(overlays(saved.staged(), ImagePiece.Staged::new));
+        if (saved.begun() != null) {
+            for (ImagePiece.BegunHeader big : saved.begun()) {
+                database.begun.put(
+                        big.start(), overlays(big.staged(), table -> new ImagePiece.Begun(big.start(), table)));
+            }
         }
         return database;
+    }
+
+    private Long2ObjectLinkedOpenHashMap<Overlay> overlays(
+            List<ImagePiece.StagedHeader> headers, LongFunction<ImagePiece.MapName> name) {
+        Long2ObjectLinkedOpenHashMap<Overlay> overlays = new Long2ObjectLinkedOpenHashMap<>();
+        for (ImagePiece.StagedHeader staged : headers) {
+            overlays.put(
+                    staged.tableId(),
+                    new Overlay(map(name.apply(staged.tableId())), staged.hidesTable(), staged.addedRows()));
+        }
+        return overlays;
     }
 
     private void restore(Table table, ImagePiece.TableHeader saved) {

@@ -34,8 +34,8 @@ public final class Housekeeper {
     public void onApplied(LogEntry entry) {
         switch (entry) {
             case LogEntry.Piece _ -> pieces++;
-            case LogEntry.Discard _ -> pieces = 0;
-            case LogEntry.Seal _, LogEntry.SparseSeal _ -> {
+            case LogEntry.Discard _, LogEntry.Abort _ -> pieces = 0;
+            case LogEntry.Sealing _ -> {
                 if (pieces >= MANY_PIECES) {
                     env.schedule(AFTER_THE_VIEWS, this::wake);
                 } else {

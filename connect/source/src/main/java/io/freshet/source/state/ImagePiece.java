@@ -34,7 +34,8 @@ sealed interface ImagePiece {
             Fates.@Nullable Image fates,
             @Nullable Doubt doubt,
             @Nullable Boolean hasUncheckedCommits,
-            @Since(7) @Nullable List<Landings.Landing> landings)
+            @Since(7) @Nullable List<Landings.Landing> landings,
+            @Since(7) @Nullable List<BegunHeader> begun)
             implements ImagePiece {}
 
     /** Some of the entries that led up to the image, and the point before the first of them all. */
@@ -67,6 +68,11 @@ sealed interface ImagePiece {
     @Tag(5)
     record Overflowed() implements MapName {}
 
+    /** What the big transaction that began with this entry has staged for a table. */
+    @Tag(150)
+    @Since(7)
+    record Begun(long start, long tableId) implements MapName {}
+
     /** Version 2's entries of a table, or of the overlay that is staged for it. */
     @Tag(4)
     record Rows(long tableId, boolean staged, byte[] entries) implements ImagePiece {}
@@ -81,4 +87,6 @@ sealed interface ImagePiece {
             @Nullable Boolean purged) {}
 
     record StagedHeader(long tableId, boolean hidesTable, long addedRows) {}
+
+    record BegunHeader(long start, List<StagedHeader> staged) {}
 }

@@ -52,7 +52,7 @@ public final class Feeds {
     }
 
     public void onApplied(LogEntry entry) {
-        if (entry instanceof LogEntry.Piece) {
+        if (entry instanceof LogEntry.Piece || entry instanceof LogEntry.Logged) {
             sendNow();
         } else if (due == null) {
             due = env.schedule(LONGEST_WAIT, this::sendNow);

@@ -42,7 +42,7 @@ final class Primary {
         this.feeds = new Feeds(env, group, window, sequence -> proposer.propose(new LogEntry.Delivered(sequence)));
         this.continuity = new Continuity(env, group, database, proposer, feeds);
         this.scheduler = new Scheduler(env, group.storage(), database, proposer, acknowledgements, continuity, slice);
-        if (database.firstPiece() != 0) {
+        if (database.hasStaged()) {
             proposer.propose(new LogEntry.Discard());
         }
         scheduler.purgeDropped();

@@ -3,6 +3,7 @@ package io.freshet.source.voter;
 import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.runtime.net.Link;
+import io.freshet.source.BigTransaction;
 import io.freshet.source.SourceProbe;
 import io.freshet.source.log.LogPoint;
 import io.freshet.source.wire.ProbeProtocol;
@@ -23,6 +24,7 @@ final class ProbeSession implements Link.Listener<ProbeProtocol.Request> {
     private final Runnable unwatchFences;
     private final Consumer<Consumer<SourceProbe.Summary>> summaries;
     private final Map<Long, Acknowledgements.Hold> holds = new LinkedHashMap<>();
+    private Runnable unwatchBig = () -> {};
 
     ProbeSession(
             Link<ProbeProtocol.Reply> link,
@@ -56,6 +58,14 @@ final class ProbeSession implements Link.Listener<ProbeProtocol.Request> {
             case ProbeProtocol.Confirm confirm -> confirm(confirm);
             case ProbeProtocol.Release release -> release(release.id());
             case ProbeProtocol.Summarize summarize -> summarize(summarize.id());
+            case ProbeProtocol.WatchBigTransactions _ -> {
+                unwatchBig.run();
+                unwatchBig = scheduler.preparations().watch(open -> link.send(new ProbeProtocol.BigTransactions(open)));
+            }
+            case ProbeProtocol.HoldSeal(BigTransaction.Id id) ->
+                scheduler.preparations().hold(id);
+            case ProbeProtocol.ReleaseSeal(BigTransaction.Id id) ->
+                scheduler.preparations().release(id);
             case ProbeProtocol.Announce announce -> scheduler.learn(announce.table());
             case ProbeProtocol.Free(long tableId) ->
                 scheduler.free(tableId, () -> link.send(new ProbeProtocol.Freed(tableId)));
@@ -65,6 +75,7 @@ final class ProbeSession implements Link.Listener<ProbeProtocol.Request> {
     @Override
     public void onClosed() {
         unwatchFences.run();
+        unwatchBig.run();
         List.copyOf(holds.keySet()).forEach(this::release);
     }
 

@@ -19,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -117,11 +118,16 @@ final class Proposer {
     }
 
     void propose(LogEntry entry, Runnable onCommitted) {
+        log(entry, _ -> onCommitted.run());
+    }
+
+    /** Likewise, and gives the point that the log reaches with it. */
+    void log(LogEntry entry, Consumer<LogPoint> onCommitted) {
         if (!stopped) {
             // A proposal fails only when the lead is lost, which stops everything.
             group.propose(Voter.COMMANDS.encode(entry), outcome -> {
-                if (!stopped && outcome instanceof Outcome.Done<LogPoint>) {
-                    onCommitted.run();
+                if (!stopped && outcome instanceof Outcome.Done<LogPoint>(LogPoint point)) {
+                    onCommitted.accept(point);
                 }
             });
         }
@@ -200,7 +206,8 @@ final class Proposer {
         }
     }
 
-    private void flush() {
+    /** Proposes the transactions that have been gathered. */
+    void flush() {
         if (stopped || (ends.isEmpty() && !roundIsAwaited)) {
             return;
         }

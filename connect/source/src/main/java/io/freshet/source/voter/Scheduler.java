@@ -58,6 +58,7 @@ final class Scheduler {
     private final RoomForRows roomForRows;
     private final Definitions definitions;
     private final Committer committer;
+    private final Preparations preparations;
     private final Lane lane;
     private final Archiver archiver;
     private final TimeSlice slice;
@@ -106,7 +107,9 @@ final class Scheduler {
         this.continuity = continuity;
         this.clearance = new Clearance(database, proposer, this::runParked);
         this.committer = new Committer(env, context, proposer, acknowledgements, kept, clearance, definitions);
-        this.lane = new Lane(env, storage, context, proposer, committer, kept, this::holdBeforeLane, this::runParked);
+        this.preparations = new Preparations(env);
+        this.lane = new Lane(
+                env, storage, context, proposer, committer, kept, preparations, this::holdBeforeLane, this::runParked);
         this.archiver = new Archiver(env, database, proposer, definitions, lane::isCommitting);
     }
 
@@ -146,6 +149,10 @@ final class Scheduler {
     /** See {@link Fences#watch}. */
     Runnable watchFences(Consumer<TableDef> watcher) {
         return fences.watch(watcher);
+    }
+
+    Preparations preparations() {
+        return preparations;
     }
 
     void submit(Submission submission) {
@@ -224,6 +231,7 @@ final class Scheduler {
     void stop() {
         parked.clear();
         lane.stop();
+        preparations.stop();
         fences.stop();
         archiver.stop();
         roomForRows.stop();
@@ -306,7 +314,7 @@ final class Scheduler {
         } else if (!committer.refuse(submission, job)) {
             if (!submission.commits()) {
                 committer.answerOpen(submission, job, false, proposer.head());
-            } else if (!job.workspace().isSmall()) {
+            } else if (!job.workspace().isSmall() || preparations.isWanted(submission, job.workspace())) {
                 lane.add(submission);
             } else {
                 commitAtOnce(submission, job);

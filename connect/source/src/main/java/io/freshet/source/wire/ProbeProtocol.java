@@ -6,7 +6,9 @@ import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.net.Protocol;
+import io.freshet.source.BigTransaction;
 import io.freshet.source.SourceProbe;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Between a probe and the primary. An attempt lives within one session, and so within one leadership. */
@@ -50,6 +52,19 @@ public final class ProbeProtocol {
     @Tag(20)
     public record Announce(TableDef table) implements Request {}
 
+    /** Asks for {@link BigTransactions}, for the rest of the session. */
+    @Tag(150)
+    @Since(7)
+    public record WatchBigTransactions() implements Request {}
+
+    @Tag(151)
+    @Since(7)
+    public record HoldSeal(BigTransaction.Id id) implements Request {}
+
+    @Tag(152)
+    @Since(7)
+    public record ReleaseSeal(BigTransaction.Id id) implements Request {}
+
     /** What the primary sends. */
     public sealed interface Reply {}
 
@@ -82,4 +97,8 @@ public final class ProbeProtocol {
     /** Nobody has told the source what became of the DDL that fenced this table. */
     @Tag(20)
     public record FenceOverdue(TableDef table) implements Reply {}
+
+    @Tag(150)
+    @Since(7)
+    public record BigTransactions(List<BigTransaction> open) implements Reply {}
 }

@@ -1,5 +1,6 @@
 package io.freshet.source.wire;
 
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.health.Health;
@@ -96,6 +97,16 @@ public final class ReadProtocol {
         }
     }
 
+    /** The next replayed entries after a sequence number, as an {@link EntryChunk}. */
+    @Tag(150)
+    @Since(7)
+    public record ReadEntries(long upto, long after) implements Read {}
+
+    /** Asks where a position lies among the entries, and about the big transaction that begins with this one: {@link Located}. */
+    @Tag(151)
+    @Since(7)
+    public record Locate(long upto, long start) implements Read {}
+
     /**
      * The transactions in {@code (after, upto]}.
      *
@@ -141,6 +152,35 @@ public final class ReadProtocol {
             List<TableDef> tables,
             List<Logged> transactions,
             @Nullable Read rest) implements Chunk {}
+
+    /**
+     * Entries, cut down as {@link Pushed} ones are.
+     *
+     * @param replayed the sequence number of the last that the replica has replayed
+     */
+    @Tag(150)
+    @Since(7)
+    public record EntryChunk(List<CommittedEntry> entries, long replayed) implements Chunk {
+        @Override
+        public @Nullable Read rest() {
+            return null;
+        }
+    }
+
+    /**
+     * Answers {@link Locate}.
+     *
+     * @param sequence a replayed entry after which the transaction that follows the position begins
+     * @param hasEnded whether the replica has replayed the big transaction's seal or discard
+     */
+    @Tag(151)
+    @Since(7)
+    public record Located(long sequence, boolean hasEnded) implements Chunk {
+        @Override
+        public @Nullable Read rest() {
+            return null;
+        }
+    }
 
     /** A transaction's changes, or some of them. */
     public record Logged(long position, byte[] changes) {}

@@ -14,6 +14,7 @@ import io.freshet.plan.TableDef;
 import io.freshet.plan.Write;
 import io.freshet.runtime.net.Protocol;
 import io.freshet.source.Operation;
+import io.freshet.source.Prepare;
 import io.freshet.source.TransactionResult;
 import io.freshet.source.Weights;
 import java.time.Duration;
@@ -57,7 +58,8 @@ public final class WriterProtocol {
             Then then,
             @Nullable TransactionId known,
             long patienceNanos,
-            boolean takesTurns)
+            boolean takesTurns,
+            @Since(7) @Nullable Prepare prepare)
             implements Request {
         public long id() {
             return stamp.id();

@@ -48,7 +48,7 @@ class ReplicaTest {
                 RowBuilder changes = new RowBuilder();
                 Changes.append(changes, TABLE, row, null, row);
                 apply(database, new LogEntry.Piece(new long[0], changes.toBytes()));
-                apply(database, new LogEntry.Seal(database.firstPiece(), List.of()));
+                apply(database, new LogEntry.Seal(database.firstPiece(), List.of(), null));
             }
             assertThat(database.table(TABLE).view().layers()).hasSizeGreaterThan(1);
             log.reset(database.point());

@@ -1,0 +1,148 @@
+package io.freshet.source.voter;
+
+import io.freshet.core.ClusterVersion;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.storage.Slice;
+import io.freshet.source.BigTransaction;
+import io.freshet.source.execute.Workspace;
+import io.freshet.source.log.Changes;
+import io.freshet.source.log.LogEntry;
+import io.freshet.source.log.LogPoint;
+import io.freshet.source.log.Receipt;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Logs one big transaction's changes as pieces, between other commits. */
+final class PieceLog {
+    private static final int PIECE_BYTES = 128 << 10;
+
+    /** A transaction that is just big enough to be prepared has this many pieces at least. */
+    private static final int LEAST_PIECES = 10;
+
+    /** Other commits queue behind pieces on the way to the disks, so only a few are sent ahead. */
+    private static final int MAX_PIECES_IN_FLIGHT = 6;
+
+    /** When there are no other commits, nobody is held up. */
+    private static final int MAX_PIECES_WHEN_ALONE = 24;
+
+    private final Proposer proposer;
+    private final Preparations preparations;
+    private final Workspace workspace;
+    private final boolean isPrepared;
+    private final Runnable onNews;
+    private final boolean isNamed = ClusterVersion.spoken() >= 7;
+    private final List<Long> tables = new ArrayList<>();
+    private final RowBuilder piece = new RowBuilder();
+    private final long headAtStart;
+    private Preparations.@Nullable Preparation preparation;
+
+    /** The sequence number of its first entry, once that is committed. */
+    private long start;
+
+    private int pieceRows;
+    private int proposed;
+    private int inFlight;
+    private boolean hasEnded;
+
+    /** @param onNews is run when there may be room for more, or the seal may go */
+    PieceLog(Proposer proposer, Preparations preparations, Workspace workspace, boolean isPrepared, Runnable onNews) {
+        this.proposer = proposer;
+        this.preparations = preparations;
+        this.workspace = workspace;
+        this.isPrepared = isPrepared;
+        this.onNews = onNews;
+        this.headAtStart = proposer.head();
+        workspace.forEachWrittenTable(table -> tables.add(table.id()));
+        if (isNamed) {
+            // A piece that is read ahead must lie behind every commit whose rows it starts from.
+            proposer.flush();
+            proposer.log(new LogEntry.Begin(), this::onBegun);
+        }
+    }
+
+    boolean hasRoom() {
+        int window = proposer.head() == headAtStart ? MAX_PIECES_WHEN_ALONE : MAX_PIECES_IN_FLIGHT;
+        return (start != 0 || !isNamed) && inFlight < window;
+    }
+
+    void add(long tableId, Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
+        Changes.append(piece, tableId, key, oldRow, newRow);
+        if (piece.length() >= PIECE_BYTES || ++pieceRows >= preparations.leastRows() / LEAST_PIECES) {
+            proposePiece();
+        }
+    }
+
+    /** There are no more changes. */
+    void finish() {
+        if (piece.length() > 0) {
+            proposePiece();
+        }
+        if (preparation != null && proposed > 0) {
+            propose(new LogEntry.Logged(start), 0);
+        }
+    }
+
+    boolean isEmpty() {
+        return proposed == 0;
+    }
+
+    /** Whether the pieces are all committed, and nobody has the seal wait. */
+    boolean maySeal() {
+        return inFlight == 0 && (preparation == null || isEmpty() || !preparation.holdsSeal());
+    }
+
+    LogEntry.Seal seal(Receipt receipt) {
+        end();
+        return new LogEntry.Seal(start, List.of(receipt), isNamed ? tables : null);
+    }
+
+    void abort() {
+        end();
+        if (!isNamed) {
+            proposer.propose(new LogEntry.Discard());
+        } else if (start != 0) {
+            proposer.propose(new LogEntry.Abort(start));
+        }
+    }
+
+    private void end() {
+        hasEnded = true;
+        if (preparation != null) {
+            preparation.end();
+            preparation = null;
+        }
+    }
+
+    private void onBegun(LogPoint point) {
+        start = point.sequence();
+        if (hasEnded) {
+            abort();
+        } else if (isPrepared) {
+            BigTransaction.Id id = new BigTransaction.Id(start, point.lineage());
+            preparation = preparations.begin(id, tables, workspace.loggedRows(), onNews);
+        }
+        onNews.run();
+    }
+
+    private void proposePiece() {
+        long[] emptied = proposed++ == 0 ? workspace.emptiedTables() : new long[0];
+        propose(new LogEntry.Piece(emptied, piece.toBytes(), isNamed ? start : null), piece.length());
+        piece.clear();
+        pieceRows = 0;
+    }
+
+    private void propose(LogEntry entry, int bytes) {
+        // A piece with a long row counts for several.
+        int weight = Math.max(1, bytes / PIECE_BYTES);
+        inFlight += weight;
+        proposer.log(entry, point -> {
+            inFlight -= weight;
+            start = start == 0 ? point.sequence() : start;
+            if (preparation != null) {
+                preparation.onLogged(point.sequence(), bytes, entry instanceof LogEntry.Logged);
+            }
+            onNews.run();
+        });
+    }
+}
