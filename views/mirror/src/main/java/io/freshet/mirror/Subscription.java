@@ -18,6 +18,16 @@ public interface Subscription extends AutoCloseable {
     @Nullable
     Moment latest();
 
+    /** A moment up to which no step has changed its rows since the last update that was pulled, or null if none is known. */
+    default @Nullable Moment reached() {
+        return null;
+    }
+
+    /** Whether it gets its updates late, because no index serves its filter and such filters have used up their budget. */
+    default boolean isSlowed() {
+        return false;
+    }
+
     @Override
     void close();
 }

@@ -15,4 +15,21 @@ import org.jspecify.annotations.Nullable;
  * @param progressInterval the time between frontiers that change no row; zero sends every one
  */
 public record SubscriptionRequest(
-        ViewDef view, Expr filter, @Nullable Frontier after, Frontier atLeast, Duration progressInterval) {}
+        ViewDef view, Expr filter, @Nullable Frontier after, Frontier atLeast, Duration progressInterval, Steps steps) {
+    /** What a subscriber needs to know of the steps between its updates. */
+    public enum Steps {
+        /** Nothing: they may be merged. */
+        MERGED,
+
+        /** Each that changes its rows is an update of its own. Where that can't be, the stream ends with 72000. */
+        EVERY,
+
+        /** They may be merged, but {@link Subscription#reached} and {@link Update#isUnbroken} tell where none was. */
+        TRACKED
+    }
+
+    public SubscriptionRequest(
+            ViewDef view, Expr filter, @Nullable Frontier after, Frontier atLeast, Duration progressInterval) {
+        this(view, filter, after, atLeast, progressInterval, Steps.MERGED);
+    }
+}

@@ -8,7 +8,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The changes that lead to one frontier. All subscribers of one view and filter get the same instance. */
-public final class Update {
+public class Update {
     /** The arrival of an update that is not one step's rows: a first, a merged or an empty one. */
     public static final long UNTIMED = Long.MIN_VALUE;
 
@@ -16,6 +16,7 @@ public final class Update {
     private final List<RowBatch> changes;
     private final long arrivedNanos;
     private final long heapBytes;
+    private final boolean isUnbroken;
     private volatile @Nullable Encoded encoded;
 
     private record Encoded(
@@ -26,6 +27,12 @@ public final class Update {
     }
 
     public Update(Moment moment, List<RowBatch> changes, long arrivedNanos) {
+        this(moment, changes, arrivedNanos, arrivedNanos != UNTIMED);
+    }
+
+    /** @param isUnbroken see {@link #isUnbroken} */
+    public Update(Moment moment, List<RowBatch> changes, long arrivedNanos, boolean isUnbroken) {
+        this.isUnbroken = isUnbroken;
         this.arrivedNanos = arrivedNanos;
         this.moment = moment;
         this.changes = changes;
@@ -45,6 +52,11 @@ public final class Update {
     /** How much of the heap its changes take. Those of a very big update are read from disk, or filtered, when they are asked for. */
     public long heapBytes() {
         return heapBytes;
+    }
+
+    /** Whether it is known that the rows stood still at every step between the last update's and its own. */
+    public boolean isUnbroken() {
+        return isUnbroken;
     }
 
     public boolean isStreamed() {

@@ -27,6 +27,7 @@ final class Dispatcher {
     private Moment moment;
     private SqlState failure;
     private boolean reading = true;
+    private SubscriptionRequest.Steps steps = SubscriptionRequest.Steps.MERGED;
     private Duration worstLag = Duration.ZERO;
 
     Dispatcher(StoreCluster cluster, ViewDef view, Where where, Duration interval) {
@@ -50,9 +51,18 @@ final class Dispatcher {
         }
         subscription = cluster.mirror(gateway)
                 .subscribe(
-                        new SubscriptionRequest(view, where.expr(), after, Frontier.EMPTY, interval),
+                        new SubscriptionRequest(view, where.expr(), after, Frontier.EMPTY, interval, steps),
                         () -> cluster.sim.after(Duration.ZERO, this::pull));
         return this;
+    }
+
+    Dispatcher needing(SubscriptionRequest.Steps needed) {
+        steps = needed;
+        return this;
+    }
+
+    boolean isSlowed() {
+        return subscription.isSlowed();
     }
 
     void disconnect() {

@@ -25,6 +25,8 @@ final class Oracle {
     enum Kind {
         /** A few rows change at every position. */
         BUSY(24, 6, 0),
+        /** Hundreds do. */
+        MANY(500, 2, 0),
         /** Most steps leave it alone. */
         QUIET(3, 200, 0),
         /** All its rows change together now and then, by more than fits in one message. */
@@ -55,6 +57,12 @@ final class Oracle {
 
         static Where id(long id) {
             return new Where(compare(Comparison.EQUAL, 1, id), row -> row.id == id);
+        }
+
+        static Where idBetween(long from, long to) {
+            return new Where(
+                    Exprs.and(compare(Comparison.GREATER_OR_EQUAL, 1, from), compare(Comparison.LESS_OR_EQUAL, 1, to)),
+                    row -> row.id >= from && row.id <= to);
         }
 
         static Where valueAbove(long value) {

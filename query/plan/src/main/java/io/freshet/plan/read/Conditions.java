@@ -13,7 +13,7 @@ import java.util.Set;
 /** What makes it safe for a read to pass over rows. */
 public final class Conditions {
     private static final Set<String> MATCHES = Set.of("~~", "!~~", "~~*", "!~~*");
-    private static final Set<String> TOTAL = Set.of("lower", "upper", "length", "starts_with");
+    private static final Set<String> TOTAL = Set.of("lower", "upper", "length", "starts_with", "^@");
 
     private Conditions() {}
 
@@ -70,7 +70,11 @@ public final class Conditions {
                 .toList());
     }
 
-    private static boolean keepsBytes(Expr.Cast cast) {
+    static boolean isPrefixTest(Expr.Call call) {
+        return call.name().equals("starts_with") || call.name().equals("^@");
+    }
+
+    static boolean keepsBytes(Expr.Cast cast) {
         TypeKind from = cast.operand().type().kind();
         return (from == TypeKind.VARCHAR || from == TypeKind.TEXT)
                 && cast.type().kind() == TypeKind.TEXT

@@ -375,7 +375,9 @@ public final class Feed implements AutoCloseable {
         Moment latest = Optional.ofNullable(subscription.latest()).orElse(delivered);
         Optional<Lag> lag = isSuspended
                 ? suspension(now)
-                : latest != null ? Lag.ifStalled(cluster, user, view, latest) : leastLag(now);
+                : latest != null && subscription.isSlowed()
+                        ? Optional.of(Lag.ofSlowed(cluster, view, latest))
+                        : latest != null ? Lag.ifStalled(cluster, user, view, latest) : leastLag(now);
         if (lag.isPresent()) {
             owesSilence |= isUntold && delivered == null;
             isUntold = false;

@@ -19,6 +19,14 @@ public record Lag(String view, long millis, boolean isLowerBound, String waiting
         return millis > Cluster.STALLED_MILLIS ? of(cluster, user, view, published, millis) : Optional.empty();
     }
 
+    static Lag ofSlowed(Cluster cluster, ViewDef view, Moment served) {
+        return new Lag(
+                view.name(),
+                cluster.controller().lagMillis(served),
+                true,
+                "its turn, since no index serves its filter and such filters have used up their budget");
+    }
+
     static Optional<Lag> of(Cluster cluster, User user, ViewDef view, @Nullable Moment published, long millis) {
         return Optional.ofNullable(
                         cluster.waitingFor(cluster.catalog().successor(view).orElse(view), published))

@@ -16,6 +16,19 @@ public final class ErrorRows {
         return RowDigest.isError(row);
     }
 
+    public static RowBatch without(RowBatch rows) {
+        if (!anyIn(rows)) {
+            return rows;
+        }
+        RowBatch.Builder others = RowBatch.builder();
+        for (RowBatch.Cursor row = rows.cursor(); row.next(); ) {
+            if (!isError(row)) {
+                others.add(row);
+            }
+        }
+        return others.build();
+    }
+
     static boolean anyIn(RowBatch rows) {
         for (RowBatch.Cursor row = rows.cursor(); row.next(); ) {
             if (isError(row)) {

@@ -16,6 +16,7 @@ import io.freshet.mirror.runs.RowSink;
 import io.freshet.plan.RowFilter;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.read.Conditions;
+import io.freshet.plan.read.Region;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +45,12 @@ public final class Filter {
      * @throws SqlException if a constant that a column must equal fails to evaluate
      */
     public static Filter compile(ViewDef view, Expr condition) {
+        return compile(view.types(), condition);
+    }
+
+    /** The same for any rows of these types. */
+    public static Filter compile(List<SqlType> types, Expr condition) {
         RowFilter parts = RowFilter.of(condition);
-        List<SqlType> types = view.types();
         KeyColumns columns = new KeyColumns(
                 parts.equalities().stream().mapToInt(RowFilter.Equality::column).toArray(), types);
         List<Datum> values = parts.equalities().stream()
@@ -104,6 +109,11 @@ public final class Filter {
         return evaluator != null;
     }
 
+    /** Regions outside which no row passes the residual, or null if it has none or may pass rows anywhere. */
+    public @Nullable List<Region> regions() {
+        return evaluator == null ? null : Region.covering(residual, types);
+    }
+
     public Slice key() {
         return key;
     }
@@ -126,10 +136,20 @@ public final class Filter {
      * @throws SqlException if the condition fails on one
      */
     public RowBatch applyResidual(RowBatch rows) {
+        return evaluator == null || rows.isEmpty() ? rows : applyResidual(rows, rows.toColumns(width));
+    }
+
+    /** All the columns of rows that are no errors, for any filters of the same view. */
+    public Vector[] decode(RowBatch rows) {
+        return rows.toColumns(types.size());
+    }
+
+    /** The same for rows that have been {@linkplain #decode decoded}. */
+    public RowBatch applyResidual(RowBatch rows, Vector[] columns) {
         if (evaluator == null || rows.isEmpty()) {
             return rows;
         }
-        Vector verdicts = Allowance.within(() -> evaluator.evaluate(rows.toColumns(width), rows.size()));
+        Vector verdicts = Allowance.within(() -> evaluator.evaluate(columns, rows.size()));
         RowBatch.Builder passed = RowBatch.builder();
         RowBatch.Cursor row = rows.cursor();
         for (int i = 0; row.next(); i++) {

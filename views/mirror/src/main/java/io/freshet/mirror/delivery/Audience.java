@@ -31,12 +31,19 @@ final class Audience implements Watcher {
     private final FollowedView view;
     private final Map<Filter, Topic> topics = new LinkedHashMap<>();
     private final Map<KeyColumns, Router> routers = new LinkedHashMap<>();
-    private final StepBudget budget = new StepBudget();
+    private final StepBudget budget;
+    private final SlowLane slowLane;
     private final List<Topic> changed = new ArrayList<>();
+
+    /** The pieces of the present step, for the slow lane. */
+    private final List<RowBatch> pieces = new ArrayList<>();
     /** Those who get the next new frontier even if it brings them no row. */
     private final Set<Subscriber> due = new LinkedHashSet<>();
     /** The first updates made at the view's present moment, for the many who connect together. */
     private final Map<Start, SharedAnswer> firstUpdates = new HashMap<>();
+
+    /** The last step that its subscribers have been sent, unless they are slowed. */
+    private volatile @Nullable Moment published;
 
     private long topicsOpened;
     private @Nullable Moment quietMoment;
@@ -48,6 +55,14 @@ final class Audience implements Watcher {
     Audience(Env env, FollowedView view) {
         this.env = env;
         this.view = view;
+        this.budget = new StepBudget(new WasteBudget(env.nanoTime()));
+        this.slowLane = new SlowLane(env, budget.waste());
+    }
+
+    /** Any thread may ask. */
+    @Nullable
+    Moment published() {
+        return published;
     }
 
     FollowedView view() {
@@ -56,20 +71,25 @@ final class Audience implements Watcher {
 
     /** Adds a subscriber, whose first update is the answer to this query. */
     void join(Subscriber subscriber, Start start, Supplier<Query> query, Moment moment) {
-        topics.computeIfAbsent(start.filter, this::openTopic).subscribers().add(subscriber);
+        Topic topic = topics.computeIfAbsent(start.filter, this::openTopic);
+        topic.subscribers().add(subscriber);
+        subscriber.setTopic(topic);
         SharedAnswer known = firstUpdates.get(start);
         if (known == null || !known.isNamedAs(moment) || !known.alsoTo(subscriber)) {
             firstUpdates.put(start, SharedAnswer.send(env, query.get(), moment, List.of(subscriber)));
         }
     }
 
-    void leave(Subscriber subscriber) {
+    void leave(Subscriber subscriber, Topic topic) {
         due.remove(subscriber);
-        Topic topic = topics.get(subscriber.filter());
-        if (topic != null
-                && topic.subscribers().remove(subscriber)
-                && topic.subscribers().isEmpty()) {
-            topics.remove(topic.filter());
+        if (topic.remove(subscriber)) {
+            closeTopic(topic);
+            slowLane.remove(topic);
+        }
+    }
+
+    private void closeTopic(Topic topic) {
+        if (topics.remove(topic.filter(), topic)) {
             routers.computeIfPresent(topic.filter().keyColumns(), (_, router) -> {
                 router.remove(topic);
                 return router.isEmpty() ? null : router;
@@ -89,7 +109,7 @@ final class Audience implements Watcher {
     Mailbox.Entry quietUpdate(Moment moment) {
         if (quiet == null || !moment.equals(quietMoment)) {
             quietMoment = moment;
-            quiet = Mailbox.Entry.of(new Update(moment, List.of()));
+            quiet = Mailbox.Entry.of(new Update(moment, List.of(), Update.UNTIMED, true));
         }
         return quiet;
     }
@@ -100,6 +120,8 @@ final class Audience implements Watcher {
             budget.nextStep();
         }
         budget.nextPiece(changes.byteSize());
+        budget.waste().refill(env.nanoTime());
+        pieces.add(changes);
         for (Router router : routers.values()) {
             router.route(changes, budget, changed::add);
         }
@@ -107,7 +129,9 @@ final class Audience implements Watcher {
 
     @Override
     public RowBatch narrow(RowBatch changes) {
-        if (routers.size() > MOST_NARROWING_ROUTERS || routers.keySet().stream().anyMatch(KeyColumns::isEmpty)) {
+        if (!slowLane.isEmpty()
+                || routers.size() > MOST_NARROWING_ROUTERS
+                || routers.keySet().stream().anyMatch(KeyColumns::isEmpty)) {
             return changes;
         }
         Router[] all = routers.values().toArray(Router[]::new);
@@ -137,51 +161,77 @@ final class Audience implements Watcher {
             onDropped(error);
             return;
         }
+        slowDown(moment);
         if (changed.isEmpty() && (due.isEmpty() || !newFrontier)) {
+            published = moment;
             return;
         }
         long now = env.nanoTime();
         changed.forEach(topic -> topic.publish(env, moment, now, budget));
         changed.clear();
+        published = moment;
         for (Subscriber subscriber : due.toArray(Subscriber[]::new)) {
-            if (!subscriber.hasReached(moment)) {
+            if (!subscriber.hasReached(moment) && !subscriber.isSlowed()) {
                 subscriber.send(quietUpdate(moment), moment, now);
             }
         }
     }
 
+    /** Passes the step to the slow lane, with the topics that have overspent in it. */
+    private void slowDown(Moment moment) {
+        List<Topic> slowed = List.of();
+        if (!changed.isEmpty()) {
+            slowed = changed.stream()
+                    .filter(topic -> topic.isSlowed() && !topic.isDeserted())
+                    .toList();
+            changed.removeIf(Topic::isSlowed);
+        }
+        for (Topic topic : slowed) {
+            closeTopic(topic);
+            topic.discard();
+            topic.subscribers().forEach(Subscriber::slowDown);
+        }
+        slowLane.onStep(slowed, pieces, moment);
+        pieces.clear();
+    }
+
     @Override
     public void onInterrupted() {
-        changed.forEach(Topic::discard);
+        changed.forEach(Topic::onInterrupted);
         changed.clear();
+        pieces.clear();
     }
 
     @Override
     public void onReplaced(ViewContents previous, Moment moment) {
         firstUpdates.clear();
+        slowLane.release();
+        List.copyOf(topics.values())
+                .forEach(topic -> List.copyOf(topic.subscribers()).forEach(Subscriber::onStepsLost));
         for (Topic topic : List.copyOf(topics.values())) {
             Filter filter = topic.filter();
             Query difference = new Query(filter, view.contents().candidates(filter), previous.candidates(filter));
             SharedAnswer.send(env, difference, moment, topic.subscribers());
         }
+        published = moment;
     }
 
     @Override
     public void onDropped(SqlError error) {
         List.copyOf(topics.values()).forEach(topic -> topic.end(error));
+        slowLane.topics().forEach(topic -> topic.end(error));
     }
 
     @Override
     public void onClosed() {
         onInterrupted();
-        for (Topic topic : List.copyOf(topics.values())) {
-            List.copyOf(topic.subscribers()).forEach(Subscriber::rejoin);
-        }
+        slowLane.release();
+        List.copyOf(topics.values()).forEach(Topic::rejoin);
     }
 
     @Override
     public boolean isInUse() {
-        return !topics.isEmpty();
+        return !topics.isEmpty() || !slowLane.isEmpty();
     }
 
     private Topic openTopic(Filter filter) {

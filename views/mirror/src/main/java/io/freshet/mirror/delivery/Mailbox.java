@@ -25,6 +25,7 @@ public final class Mailbox {
     private static final int MAX_BIG_DIFFERENCES = 3;
 
     private final Backlog backlog;
+    private final boolean mayMerge;
     private final Runnable onReady;
     private final Runnable onEmptied;
     private final Deque<Entry> queue = new ArrayDeque<>(4);
@@ -52,7 +53,8 @@ public final class Mailbox {
     private record Merged(Moment moment, RowBag changes) {}
 
     /** Calls {@code onEmptied} on the reader's thread, once it has pulled all that came before a refused update. */
-    public Mailbox(Backlog backlog, Runnable onReady, Runnable onEmptied) {
+    public Mailbox(Backlog backlog, boolean mayMerge, Runnable onReady, Runnable onEmptied) {
+        this.mayMerge = mayMerge;
         this.backlog = backlog;
         this.onReady = onReady;
         this.onEmptied = onEmptied;
@@ -82,6 +84,11 @@ public final class Mailbox {
             readerWaits = false;
         }
         onReady.run();
+    }
+
+    /** Whether the reader has pulled all that has been offered. */
+    public synchronized boolean isEmpty() {
+        return queue.isEmpty() && merged == null && !overflowed && end == null;
     }
 
     public @Nullable Update poll() {
@@ -132,7 +139,8 @@ public final class Mailbox {
             return true;
         }
         RowBag sum = merged == null ? new RowBag() : merged.changes;
-        if (!isComputed(entry)
+        if (!mayMerge
+                || !isComputed(entry)
                 || entry.update.isCompletedExceptionally()
                 || entry.isUnexpectedlyBig()
                 || entry.update.resultNow().isStreamed()

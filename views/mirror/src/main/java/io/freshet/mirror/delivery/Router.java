@@ -6,15 +6,18 @@ import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
 import io.freshet.mirror.contents.ErrorRows;
 import io.freshet.mirror.contents.KeyColumns;
+import io.freshet.plan.read.Region;
 import io.freshet.store.rows.Batches;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the topics of a changed row by one lookup, among those whose filters fix the same columns. */
+/** Finds the topics of a changed row by one lookup, among those whose filters fix the same columns, and then by one search of their regions. */
 final class Router {
     private final KeyColumns columns;
     private final Map<Slice, Route> byKey = new HashMap<>();
@@ -23,7 +26,11 @@ final class Router {
 
     /** The topics with one key. They share one copy of its rows. */
     private static final class Route {
-        final List<Topic> topics = new ArrayList<>(1);
+        /** Those that may want any row with the key. */
+        final Set<Topic> topics = new LinkedHashSet<>(2);
+
+        @Nullable
+        Sieve<Topic> sieve;
 
         @Nullable
         Batches rows;
@@ -38,13 +45,23 @@ final class Router {
     }
 
     void add(Topic topic) {
-        byKey.computeIfAbsent(topic.filter().key(), _ -> new Route()).topics.add(topic);
+        Route route = byKey.computeIfAbsent(topic.filter().key(), _ -> new Route());
+        List<Region> regions = topic.filter().regions();
+        if (regions != null && route.sieve == null) {
+            route.sieve = new Sieve<>();
+        }
+        if (regions == null || route.sieve == null || !route.sieve.add(topic, regions)) {
+            route.topics.add(topic);
+        }
     }
 
     void remove(Topic topic) {
         byKey.computeIfPresent(topic.filter().key(), (_, route) -> {
-            route.topics.remove(topic);
-            return route.topics.isEmpty() ? null : route;
+            if (!route.topics.remove(topic) && route.sieve != null) {
+                route.sieve.remove(topic);
+            }
+            route.sieve = route.sieve == null || route.sieve.owners().isEmpty() ? null : route.sieve;
+            return route.topics.isEmpty() && route.sieve == null ? null : route;
         });
     }
 
@@ -86,7 +103,28 @@ final class Router {
                     onFirst.accept(topic);
                 }
             }
+            if (route.sieve != null) {
+                sift(route.sieve, copies ? rows : List.of(changes), copies, budget, onFirst);
+            }
         }
         touched.clear();
+    }
+
+    /** Where the topics want more copies than there is room for, they share all the rows, and filter them later. */
+    private static void sift(
+            Sieve<Topic> sieve, List<RowBatch> batches, boolean haveKey, StepBudget budget, Consumer<Topic> onFirst) {
+        for (RowBatch rows : batches) {
+            boolean isDealt = haveKey
+                    && sieve.deal(rows, Math.max(budget.room(), 2L * rows.byteSize()), (topic, own) -> {
+                        if (topic.add(List.of(own), budget)) {
+                            onFirst.accept(topic);
+                        }
+                    });
+            for (Topic topic : isDealt ? Set.<Topic>of() : sieve.owners()) {
+                if (topic.addUnsorted(rows)) {
+                    onFirst.accept(topic);
+                }
+            }
+        }
     }
 }

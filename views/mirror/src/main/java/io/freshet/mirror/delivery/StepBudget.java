@@ -10,9 +10,18 @@ final class StepBudget {
     /** However big a step is, it may be sorted by this many sets of columns. Thousands of topics may depend on each. */
     private static final int FREE_COPIES = 2;
 
+    private final WasteBudget waste;
     private Effort effort = new Effort();
     private long routingBytesLeft;
     private long bytesLeft = COPIED_BYTES;
+
+    StepBudget(WasteBudget waste) {
+        this.waste = waste;
+    }
+
+    WasteBudget waste() {
+        return waste;
+    }
 
     /** The loop's other work has had a turn since the last piece. */
     void nextPiece(long bytes) {
@@ -35,6 +44,10 @@ final class StepBudget {
 
     Effort effort() {
         return effort;
+    }
+
+    long room() {
+        return bytesLeft;
     }
 
     boolean hasRoom() {

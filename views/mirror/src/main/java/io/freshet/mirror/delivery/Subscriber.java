@@ -21,6 +21,7 @@ import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.store.ViewRef;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -50,6 +51,15 @@ public final class Subscriber implements Subscription, Request {
     private @Nullable Filter filter;
     private volatile @Nullable FollowedView view;
     private @Nullable Audience audience;
+    private @Nullable Topic topic;
+
+    /** Its audience, while it has been offered every step that that has published. */
+    private volatile @Nullable Audience inStepWith;
+
+    /** How far the slow lane has served it, if it is there. */
+    private volatile @Nullable Moment slowedAt;
+
+    private @Nullable Replay replay;
     private @Nullable Moment sent;
     private long sentNanos;
     private @Nullable Timer timer;
@@ -79,7 +89,7 @@ public final class Subscriber implements Subscription, Request {
         this.definition = request.view();
         this.sent = had;
         this.isArriving = had != null;
-        this.mailbox = new Mailbox(backlog, onReady, () -> env.execute(this::start));
+        this.mailbox = new Mailbox(backlog, !needsEveryStep(), onReady, () -> env.execute(this::start));
         this.intervalNanos = request.progressInterval().toNanos();
     }
 
@@ -91,7 +101,8 @@ public final class Subscriber implements Subscription, Request {
     /** Asks to join the view's audience, at first or after falling behind. */
     public void start() {
         try {
-            if (!ended) {
+            if (!ended && (replay == null || replay.sendSome())) {
+                replay = null;
                 ViewRef ref = ViewRef.of(definition);
                 view = feeds.apply(ref).submit(ref, filter().keyColumns(), this);
             }
@@ -108,7 +119,21 @@ public final class Subscriber implements Subscription, Request {
     @Override
     public @Nullable Moment latest() {
         FollowedView followed = view;
-        return followed == null ? null : followed.moment();
+        Moment slowed = slowedAt;
+        return slowed != null || followed == null ? slowed : followed.moment();
+    }
+
+    @Override
+    public @Nullable Moment reached() {
+        // In this order, whatever a step up to that moment did has been seen.
+        Audience joined = inStepWith;
+        Moment published = joined == null ? null : joined.published();
+        return joined != null && joined.equals(inStepWith) && mailbox.isEmpty() ? published : null;
+    }
+
+    @Override
+    public boolean isSlowed() {
+        return slowedAt != null;
     }
 
     @Override
@@ -135,8 +160,15 @@ public final class Subscriber implements Subscription, Request {
         if (!moment.frontier().covers(request.atLeast())) {
             return false;
         }
+        if (handover != null && needsEveryStep()) {
+            refuse(after, "the view has been replaced, so there are no single steps from there");
+            return true;
+        }
         if (after == null || handover != null) {
             return begin(followed, moment);
+        }
+        if (needsEveryStep()) {
+            return resume(followed, after, _ -> replay(followed, moment, after));
         }
         return resume(
                 followed,
@@ -240,10 +272,66 @@ public final class Subscriber implements Subscription, Request {
         return sent != null && sent.seq() >= moment.seq();
     }
 
-    void send(Mailbox.Entry update, Moment moment, long nowNanos) {
+    void setTopic(Topic joined) {
+        topic = joined;
+    }
+
+    void slowDown() {
+        inStepWith = null;
+        slowedAt = sent;
+    }
+
+    /** Takes what a round of the slow lane has found, which may be nothing. */
+    void catchUp(Mailbox.@Nullable Entry update, Moment moment) {
+        if (needsEveryStep()) {
+            rejoin();
+            return;
+        }
+        slowedAt = moment;
+        if (update != null) {
+            send(update, moment, env.nanoTime());
+        }
+    }
+
+    /** The view has jumped to a snapshot. */
+    void onStepsLost() {
+        if (needsEveryStep()) {
+            refuse(frontier(), "the steps since then are no longer kept");
+        }
+    }
+
+    /** No step up to this moment has changed its rows. */
+    void skipTo(Moment moment) {
+        sent = moment;
+    }
+
+    private boolean needsEveryStep() {
+        return request.steps() == SubscriptionRequest.Steps.EVERY;
+    }
+
+    private void replay(FollowedView followed, Moment moment, Frontier after) {
+        List<Past.Step> steps = followed.stepsSince(after);
+        if (steps == null) {
+            refuse(after, "there is no room for all the steps since then");
+            return;
+        }
+        replay = new Replay(env, this, steps);
+        if (replay.sendSome()) {
+            replay = null;
+            skipTo(moment);
+            join(
+                    followed,
+                    moment,
+                    definition.id(),
+                    () -> new Query(filter(), followed.contents().errors(), Changes.NONE));
+        }
+    }
+
+    /** Returns false if its mailbox is full. It has then left its audience, and starts again once that has been emptied. */
+    boolean send(Mailbox.Entry update, Moment moment, long nowNanos) {
         if (!mailbox.offer(update)) {
             leave();
-            return;
+            return false;
         }
         handover = null;
         sent = moment;
@@ -253,11 +341,13 @@ public final class Subscriber implements Subscription, Request {
             audience.setDue(this, false);
             checkAfter(intervalNanos);
         }
+        return true;
     }
 
-    void sendWhenComputed(Mailbox.Entry update, Moment moment) {
-        send(update, moment, env.nanoTime());
+    boolean sendWhenComputed(Mailbox.Entry update, Moment moment) {
+        boolean isTaken = send(update, moment, env.nanoTime());
         var _ = update.update().whenComplete((_, _) -> mailbox.signal());
+        return isTaken;
     }
 
     private boolean begin(FollowedView followed, Moment moment) {
@@ -338,6 +428,7 @@ public final class Subscriber implements Subscription, Request {
         joined.setDue(this, due);
         checkAfter(due ? REPEAT_NANOS : intervalNanos);
         joined.join(this, new Audience.Start(filter(), had, frontier()), first, followed.shownNow(moment));
+        inStepWith = audience;
     }
 
     /** Runs when the last line may have grown old. Sending a line doesn't touch the timer, so that it stays cheap. */
@@ -353,7 +444,10 @@ public final class Subscriber implements Subscription, Request {
         } else if (!moment.frontier().equals(sent.frontier())
                 || (age >= REPEAT_NANOS && audience.view().isCurrent())) {
             checkAfter(intervalNanos == 0 ? REPEAT_NANOS : intervalNanos);
-            send(audience.quietUpdate(moment), moment, now);
+            send(
+                    isSlowed() ? Mailbox.Entry.of(new Update(moment, List.of())) : audience.quietUpdate(moment),
+                    moment,
+                    now);
         } else {
             due = true;
             audience.setDue(this, true);
@@ -377,10 +471,13 @@ public final class Subscriber implements Subscription, Request {
 
     private void leave() {
         cancelTimer();
-        if (audience != null) {
-            audience.leave(this);
-            audience = null;
+        inStepWith = null;
+        slowedAt = null;
+        if (audience != null && topic != null) {
+            audience.leave(this, topic);
         }
+        audience = null;
+        topic = null;
     }
 
     private void stop() {

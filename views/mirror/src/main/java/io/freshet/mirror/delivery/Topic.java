@@ -3,6 +3,7 @@ package io.freshet.mirror.delivery;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
 import io.freshet.mirror.Update;
 import io.freshet.mirror.contents.Changes;
@@ -20,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The subscribers of one view who have the same filter, and so get the same updates. */
 final class Topic {
+    /** A filter that has rejected fewer rows in a period, or only this many times what it has passed, is never slowed. */
+    private static final int FREE_WASTE = 256;
+
+    private static final int WASTE_TO_USE = 4;
+
     private final Filter filter;
     private final Set<Subscriber> subscribers = new LinkedHashSet<>(2);
     /** Each batch has been filtered, or else is shared with other topics. */
@@ -29,6 +35,14 @@ final class Topic {
 
     /** Whether some of the step's changes were too heavy to filter on the loop, or too big to copy. */
     private boolean unfiltered;
+
+    private long period;
+
+    /** In that period, its tests in vain less what its passed rows excuse. */
+    private long waste;
+
+    private boolean isSlowed;
+    private volatile boolean isDeserted;
 
     Topic(Filter filter) {
         this.filter = filter;
@@ -42,6 +56,28 @@ final class Topic {
         return subscribers;
     }
 
+    /** Whether its filter has overspent. It then has none of the present step, and belongs in the {@link SlowLane}. */
+    boolean isSlowed() {
+        return isSlowed;
+    }
+
+    /** Returns whether that was its last subscriber. */
+    boolean remove(Subscriber subscriber) {
+        isDeserted = subscribers.remove(subscriber) && subscribers.isEmpty();
+        return isDeserted;
+    }
+
+    /** Any thread may ask. */
+    boolean isDeserted() {
+        return isDeserted;
+    }
+
+    void checkWanted() {
+        if (isDeserted) {
+            throw new SqlException(SqlState.QUERY_CANCELED, "nobody waits for the answer any more");
+        }
+    }
+
     /** Takes changed rows that have the filter's key, and says whether they are the first of their step. */
     boolean add(List<RowBatch> piece, StepBudget budget) {
         boolean first = changes == null;
@@ -50,6 +86,10 @@ final class Topic {
         }
         try {
             for (RowBatch rows : piece) {
+                isSlowed |= budget.waste().isSpent() && period == budget.waste().period() && waste > FREE_WASTE;
+                if (isSlowed) {
+                    break;
+                }
                 RowBatch passed = filter.hasResidual() ? filterIfCheap(rows, budget) : rows;
                 if (!passed.isEmpty()) {
                     changes.add(passed);
@@ -81,7 +121,15 @@ final class Topic {
             return rows;
         }
         budget.spend(passed.byteSize());
+        countWaste(rows.size() - passed.size(), passed.size(), budget.waste());
         return passed;
+    }
+
+    private void countWaste(int rejected, int passed, WasteBudget budget) {
+        long tests = (long) rejected + (passed == 0 ? WasteBudget.TESTS_A_BATCH : 0);
+        waste = (period == budget.period() ? waste : 0) + tests - (long) WASTE_TO_USE * passed;
+        period = budget.period();
+        budget.spend(tests);
     }
 
     /** Sends the step's changes, if any passed the filter. */
@@ -116,10 +164,20 @@ final class Topic {
         SharedAnswer.send(env, new Query(filter, Changes.of(rows), Changes.NONE), moment, subscribers);
     }
 
+    /** The step will come again from its start. */
+    void onInterrupted() {
+        isSlowed = false;
+        discard();
+    }
+
     void discard() {
         unfiltered = false;
         changes = null;
         failure = null;
+    }
+
+    void rejoin() {
+        List.copyOf(subscribers).forEach(Subscriber::rejoin);
     }
 
     void end(SqlError error) {

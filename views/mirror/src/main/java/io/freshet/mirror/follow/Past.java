@@ -1,5 +1,6 @@
 package io.freshet.mirror.follow;
 
+import io.freshet.core.Moment;
 import io.freshet.mirror.contents.Changes;
 
 /** What is known of a view since some earlier frontier. */
@@ -11,4 +12,7 @@ public sealed interface Past {
 
     /** The view never stood there, or too long ago. */
     record Unknown() implements Past {}
+
+    /** What one step changed. */
+    record Step(Moment moment, Changes changes) {}
 }

@@ -113,6 +113,21 @@ final class ViewHistory {
         return null;
     }
 
+    /** The steps that changed rows since the view stood at this frontier, or null if they aren't all here one by one. */
+    @Nullable
+    List<Past.Step> stepsSince(Frontier frontier) {
+        List<Past.Step> later = new ArrayList<>();
+        for (ViewStep step : frontier.equals(current) ? List.<ViewStep>of() : steps.reversed()) {
+            if (!step.changes().isEmpty()) {
+                later.add(new Past.Step(step.to(), Changes.of(step.changes())));
+            }
+            if (step.from().equals(frontier)) {
+                return later.reversed();
+            }
+        }
+        return frontier.equals(current) ? later : null;
+    }
+
     /** Lets the oldest steps go while they are too many or, if the view is {@code live}, too old. */
     void trim(Moment now, boolean live, long maxBytes) {
         sums = null;

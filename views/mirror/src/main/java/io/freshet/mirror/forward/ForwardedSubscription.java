@@ -44,7 +44,7 @@ final class ForwardedSubscription implements Subscription, Call {
         this.localViews = localViews;
         this.request = request;
         this.onReady = onReady;
-        this.mailbox = new Mailbox(own.mirror().backlog(), onReady, () -> env.execute(this::ask));
+        this.mailbox = new Mailbox(own.mirror().backlog(), true, onReady, () -> env.execute(this::ask));
         long interval = request.progressInterval().toNanos();
         this.askedIntervalNanos = interval / Math.max(1, Math.ceilDiv(interval, LONGEST_INTERVAL_NANOS));
     }
@@ -67,6 +67,12 @@ final class ForwardedSubscription implements Subscription, Call {
         Subscription sequel = local;
         Moment here = sequel == null ? null : sequel.latest();
         return here == null ? latest : here;
+    }
+
+    @Override
+    public boolean isSlowed() {
+        Subscription sequel = local;
+        return sequel != null && sequel.isSlowed();
     }
 
     @Override

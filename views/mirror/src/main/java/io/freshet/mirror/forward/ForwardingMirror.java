@@ -81,7 +81,7 @@ public final class ForwardingMirror implements Mirror {
 
     @Override
     public Subscription subscribe(SubscriptionRequest request, Runnable onReady) {
-        if (isLocal(request.view(), request.filter())) {
+        if (request.steps() != SubscriptionRequest.Steps.MERGED || isLocal(request.view(), request.filter())) {
             return local.subscribe(request, onReady);
         }
         ForwardedSubscription subscription = new ForwardedSubscription(forwarder, own, localViews, request, onReady);

@@ -175,7 +175,8 @@ final class UpdateSender {
             }
             toldAtPulse = pulses;
             Forwarding.Delivery same = shareable.get(update);
-            if (!subscriber.canMove()) {
+            // A slowed subscriber goes to its own gateway, which has a budget of its own and can tell it.
+            if (!subscriber.canMove() || subscriber.isSlowed()) {
                 end(new Forwarding.Declined());
             } else if (same != null) {
                 same.ids().add(id);

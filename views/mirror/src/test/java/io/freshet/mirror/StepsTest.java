@@ -1,0 +1,94 @@
+package io.freshet.mirror;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.expr.Comparison;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
+import io.freshet.mirror.Oracle.Kind;
+import io.freshet.mirror.Oracle.Where;
+import io.freshet.mirror.SubscriptionRequest.Steps;
+import io.freshet.plan.ViewDef;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Which steps subscribers get: every one on request, and merged ones if their filters overspend. */
+class StepsTest {
+    private static final Duration SECOND = Duration.ofSeconds(1);
+
+    private final ViewDef busy = Oracle.view("busy", 1, Kind.BUSY);
+    private final ViewDef many = Oracle.view("many", 1, Kind.MANY);
+    private final StoreCluster cluster = new StoreCluster(1, 1, Map.of());
+
+    @Test
+    void aSubscriberThatAsksForEveryStepMissesNoneWhileItIsAwayOrSlow() {
+        start(busy);
+        Dispatcher witness = new Dispatcher(cluster, busy, Where.id(3), SECOND).connect(1);
+        Dispatcher every = new Dispatcher(cluster, busy, Where.id(3), SECOND)
+                .needing(Steps.EVERY)
+                .connect(1);
+        cluster.sim.runUntil(() -> every.isCurrent() && witness.isCurrent());
+        long from = Math.max(every.moment().seq(), witness.moment().seq());
+        every.disconnect();
+        cluster.runSeconds(20);
+        every.connect(2);
+        cluster.runSeconds(3);
+        every.setReading(false);
+        cluster.runSeconds(20);
+        every.setReading(true);
+        cluster.runSeconds(3);
+        cluster.setWriting(false);
+        cluster.runSeconds(1);
+
+        assertThat(every.failure()).isNull();
+        assertThat(changesAfter(every, from)).hasSizeGreaterThan(300).isEqualTo(changesAfter(witness, from));
+    }
+
+    @Test
+    void filtersThatNoIndexServesAreSlowedAloneAndComeBack() {
+        start(many);
+        List<Dispatcher> indexed = IntStream.range(0, 200)
+                .mapToObj(id -> new Dispatcher(cluster, many, Where.idBetween(id, id + 1), SECOND).connect(1))
+                .toList();
+        List<Dispatcher> wasteful = IntStream.range(0, 400)
+                .mapToObj(id -> new Dispatcher(cluster, many, hiddenId(id), SECOND).connect(1))
+                .toList();
+        cluster.sim.runUntil(
+                () -> wasteful.stream().filter(Dispatcher::isSlowed).count() > 100);
+        for (int i = 0; i < 20; i++) {
+            cluster.runSeconds(0.1);
+            assertThat(indexed).allMatch(Dispatcher::isCurrent).noneMatch(Dispatcher::isSlowed);
+        }
+        assertThat(wasteful).allMatch(Dispatcher::isCurrent);
+
+        List<Dispatcher> staying =
+                wasteful.stream().filter(Dispatcher::isSlowed).limit(10).toList();
+        wasteful.stream().filter(each -> !staying.contains(each)).forEach(Dispatcher::disconnect);
+        cluster.sim.runUntil(() -> staying.stream().noneMatch(Dispatcher::isSlowed), Duration.ofSeconds(5));
+        cluster.runSeconds(1);
+        assertThat(staying).hasSize(10).allMatch(Dispatcher::isCurrent).noneMatch(Dispatcher::isSlowed);
+    }
+
+    private void start(ViewDef view) {
+        cluster.declare(List.of(view));
+        cluster.startWorker(1, List.of(view), 1);
+    }
+
+    private static Where hiddenId(long id) {
+        Expr value = new Expr.Coalesce(List.of(new Expr.Column(1, SqlType.INT8), Exprs.int8(-1)), SqlType.INT8);
+        return new Where(new Expr.Compare(Comparison.EQUAL, value, Exprs.int8(id)), row -> row.id() == id);
+    }
+
+    private static List<String> changesAfter(Dispatcher dispatcher, long seq) {
+        return dispatcher.updates.stream()
+                .filter(update ->
+                        update.moment().seq() > seq && !update.changes().isEmpty())
+                .map(update -> update.moment().frontier() + " " + new HashMap<>(Oracle.decode(update.changes())))
+                .toList();
+    }
+}
