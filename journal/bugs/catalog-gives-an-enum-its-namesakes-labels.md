@@ -16,8 +16,8 @@
 
 **Results, later** (`wrong/result-of-a-second-sources-enum-has-its-namesakes-oid`). `EnumNamesakes.told` gives a result's columns the catalogs' types, for its description and for the element OID in a binary array. A parameter may be declared by that OID.
 Only a result with an enum pays for the pass, once for each catalog. It was not timed. A role that can't see the source's schema finds the type in `public`, since drivers join `pg_type` with `pg_namespace`.
-The test is `PostgresTypesTest.aResultHasTheTypeOfItsOwnSourcesEnum`, seen failing without the fix.
+The test is `PostgresTypesTest.resultsAndParametersHaveTheTypeOfTheirOwnSourcesEnum`, seen failing without the fix.
 
-**Left.** A parameter is still described by the name's OID (`wrong/parameter-of-a-second-sources-enum-has-its-namesakes-oid`). To map it in the same way is not enough: a declared one must be described as it was declared,
-and a binary array must be taken with whichever element OID its client was told, even after the first source is dropped. So a statement would have to remember that.
-By reading, `pg_typeof`, `pg_prepared_statements` and a binary `COPY` keep the name's OID too, as does the description of a statement that was prepared before a `RESYNC`. A binary array parameter must have it for its elements.
+**Parameters, last** (`wrong/parameter-of-a-second-sources-enum-has-its-namesakes-oid`). An inferred one is now described as a result is. A declared one is described by the OID that it was declared with, since the JDBC
+driver fails on any other. The second OID names one enum for certain: at first it was taken by name like the other, and a statement over both sources then failed when the driver prepared it again. A client then writes the second OID into a binary array, so arrays check their elements' OID as PostgreSQL does: only between two built-in types.
+A binary `COPY` still writes the name's OID into such an array, which by that rule no server reads. `pg_typeof` gives a name and no OID.

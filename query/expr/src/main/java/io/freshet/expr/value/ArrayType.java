@@ -39,6 +39,9 @@ record ArrayType(ValueType element, int elementOid) implements ValueType {
     private static final Separator SEMICOLON = new Separator(";");
     private static final int NULL_LENGTH = -1;
 
+    /** From here on a type's OID may differ between databases, so PostgreSQL takes no other one for a mistake. */
+    private static final int FIRST_UNSTABLE_OID = 10_000;
+
     @Override
     public Datum parse(String text) {
         List<Datum> elements = new ArrayList<>();
@@ -113,7 +116,10 @@ record ArrayType(ValueType element, int elementOid) implements ValueType {
         if (dimensions < 0 || in.getInt() >>> 1 != 0) {
             throw Errors.invalidBinary("an array");
         }
-        if (in.getInt() != elementOid) {
+        int given = in.getInt();
+        if (given != elementOid
+                && Integer.compareUnsigned(given, FIRST_UNSTABLE_OID) < 0
+                && elementOid < FIRST_UNSTABLE_OID) {
             throw new SqlException(SqlState.DATATYPE_MISMATCH, "binary data has the wrong array element type");
         }
         int count = dimensions == 0 ? 0 : in.getInt();

@@ -4,6 +4,7 @@ import io.freshet.core.Check;
 import io.freshet.expr.CatalogTypes;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
+import io.freshet.sql.bind.EnumParameters;
 import io.freshet.sql.bound.SystemObjects;
 import io.freshet.sql.rel.Lists;
 import java.util.ArrayList;
@@ -83,8 +84,11 @@ public final class CatalogFunctions {
                 : Sheet.datum(function.body.apply(new Call(search, function.parameters, arguments)));
     }
 
-    /** For a client that declares a parameter's type as it was told it. */
+    /** For a client that declares a parameter's type as it was told it. An OID that comes from a name alone may mean any enum of that name. */
     public static Optional<SqlType> enumWithOid(Image image, int oid) {
-        return Optional.ofNullable(Types.enums(image).get((long) oid)).map(EnumNamesakes::inPlans);
+        return Optional.ofNullable(Types.enums(image).get((long) oid))
+                .map(type -> EnumNamesakes.sourceOf(type).isPresent()
+                        ? EnumNamesakes.inPlans(type)
+                        : EnumParameters.byName(type));
     }
 }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An enum's OID comes from its name, and the catalogs list it in {@code public}. If a later source has another of that name, they list
- * that one in its source's schema, with an OID of its own, which results carry too.
+ * that one in its source's schema, with an OID of its own, which results and parameters carry too.
  */
 public final class EnumNamesakes {
     /** No schema of PostgreSQL's has it in its name, so no other enum's OID is made from the same text. */
@@ -55,6 +55,14 @@ public final class EnumNamesakes {
         return columns;
     }
 
+    /** The OID that a client is told of. */
+    public static int oidOf(SqlType type, Cluster cluster) {
+        return (type.scalar().detail() instanceof Enumeration
+                        ? of(cluster.catalog()).listed(type)
+                        : type)
+                .oid();
+    }
+
     @SuppressWarnings("ReferenceEquality") // A catalog never changes, and comparing two would cost more than the pass.
     private static EnumNamesakes of(Catalog catalog) {
         EnumNamesakes found = kept;
@@ -86,15 +94,18 @@ public final class EnumNamesakes {
     }
 
     private ColumnDef listed(ColumnDef column) {
-        if (!(column.type().scalar().detail() instanceof Enumeration own)) {
-            return column;
+        return new ColumnDef(column.name(), listed(column.type()), column.notNull(), column.defaultValue());
+    }
+
+    private SqlType listed(SqlType type) {
+        if (!(type.scalar().detail() instanceof Enumeration own)) {
+            return type;
         }
         return own.ids().stream()
                 .filter(sources::containsKey)
                 .findFirst()
-                .map(id -> new Enumeration(sources.get(id) + MARK + own.schema(), own.name(), own.labels(), own.ids()))
-                .map(apart -> new ColumnDef(
-                        column.name(), column.type().withDetail(apart), column.notNull(), column.defaultValue()))
-                .orElse(column);
+                .map(id -> type.withDetail(
+                        new Enumeration(sources.get(id) + MARK + own.schema(), own.name(), own.labels(), own.ids())))
+                .orElse(type);
     }
 }

@@ -78,7 +78,12 @@ final class ExtendedProtocol {
                         .orElseThrow(() -> SqlException.unsupported("a parameter of the type with OID " + oid)))
                 .toList();
         return runner.preparer
-                .prepare(job, message.statement(), message.sql(), declared)
+                .prepare(
+                        job,
+                        message.statement(),
+                        message.sql(),
+                        declared,
+                        Arrays.stream(message.parameterTypes()).boxed().toList())
                 .thenCompose(_ -> signal(Signal.PARSE_COMPLETE));
     }
 
@@ -180,8 +185,7 @@ final class ExtendedProtocol {
         if (message.target() == Frontend.Target.STATEMENT) {
             PreparedStatement statement = session.prepared.get(message.name());
             List<ColumnDef> columns = describable(statement);
-            Backend.parameterDescription(
-                    session.output.buffer(), statement.shape().parameters());
+            Backend.parameterDescription(session.output.buffer(), statement.parameterOids(session.cluster));
             return describeRows(statement, columns, Formats.TEXT);
         }
         Portal portal = session.portals.get(message.name(), "portal");

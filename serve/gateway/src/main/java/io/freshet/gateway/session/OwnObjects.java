@@ -1,9 +1,9 @@
 package io.freshet.gateway.session;
 
 import io.freshet.core.SqlState;
-import io.freshet.expr.SqlType;
 import io.freshet.gateway.activity.Activity;
 import io.freshet.gateway.activity.SessionDirectory;
+import io.freshet.gateway.catalog.EnumNamesakes;
 import io.freshet.gateway.catalog.Sheet;
 import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.system.Caller;
@@ -30,12 +30,13 @@ record OwnObjects(Session session, Activity activity) implements Caller.Own {
                 .forEach((name, prepared) -> sheet.row()
                         .set("name", name)
                         .set("statement", textOf(prepared))
-                        .set("parameter_types", Lists.map(prepared.shape().parameters(), SqlType::oid))
+                        .set("parameter_types", prepared.parameterOids(session.cluster))
                         .set(
                                 "result_types",
                                 Optional.ofNullable(prepared.shape().columns())
                                         .map(columns -> Lists.map(
-                                                columns, column -> column.type().oid()))));
+                                                columns,
+                                                column -> EnumNamesakes.oidOf(column.type(), session.cluster)))));
     }
 
     @Override

@@ -60,8 +60,7 @@ final class PreparedStatements {
         }
         CachedStatement cached = statement.statement();
         if (cached != null && !statements.owns(cached)) {
-            statement = new PreparedStatement(
-                    statements.adopt(cached), statement.declared(), statement.shape(), statement.bytes());
+            statement = statement.with(statements.adopt(cached), statement.shape());
             byName.put(name, statement);
         }
         return statement;

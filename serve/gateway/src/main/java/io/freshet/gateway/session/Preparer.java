@@ -37,16 +37,17 @@ final class Preparer {
                         .map(type -> Sql.type(
                                         type, session.transactions.current().catalog())
                                 .withoutModifier())
-                        .toList());
+                        .toList(),
+                List.of());
     }
 
-    CompletableFuture<Done> prepare(Job job, String name, String text, List<SqlType> declared) {
+    CompletableFuture<Done> prepare(Job job, String name, String text, List<SqlType> declared, List<Integer> oids) {
         return session.server
                 .statements()
                 .parse(job, text, declared, session.settings.zone())
                 .thenCompose(statements -> describe(job, statements, declared))
                 .thenApply(prepared -> {
-                    session.prepared.add(name, prepared);
+                    session.prepared.add(name, prepared.declaredBy(oids));
                     return Done.DONE;
                 });
     }
@@ -130,11 +131,8 @@ final class Preparer {
     private CompletableFuture<PreparedStatement> relabel(
             Job job, PreparedStatement prepared, CachedStatement statement) {
         return plan(job, statement)
-                .thenApply(planned -> new PreparedStatement(
-                        statement,
-                        prepared.declared(),
-                        prepared.shape().withLabelsOf(planned.shape(), prepared.declared()),
-                        prepared.bytes()));
+                .thenApply(planned ->
+                        prepared.with(statement, prepared.shape().withLabelsOf(planned.shape(), prepared.declared())));
     }
 
     private static boolean isPlanned(CachedStatement statement) {

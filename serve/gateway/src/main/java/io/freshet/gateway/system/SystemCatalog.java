@@ -14,7 +14,6 @@ import io.freshet.gateway.query.SystemRows;
 import io.freshet.gateway.rows.RowSource;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
-import io.freshet.sql.bind.EnumParameters;
 import io.freshet.sql.bound.SystemObjects;
 import java.util.BitSet;
 import java.util.List;
@@ -46,8 +45,7 @@ public final class SystemCatalog implements SystemObjects {
         long role = caller.user().roleIn(catalog);
         return CatalogTypes.withOid(oid)
                 .or(() -> CatalogFunctions.enumWithOid(
-                                Image.kept(catalog, role).orElseGet(() -> Image.of(catalog, role, OBJECTS)), oid)
-                        .map(EnumParameters::byName));
+                        Image.kept(catalog, role).orElseGet(() -> Image.of(catalog, role, OBJECTS)), oid));
     }
 
     public static SystemRows rowsFor(Caller caller) {

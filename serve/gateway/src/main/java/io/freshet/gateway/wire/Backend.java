@@ -119,10 +119,10 @@ public final class Backend {
         end(out, start);
     }
 
-    public static void parameterDescription(ByteBuf out, List<SqlType> types) {
+    public static void parameterDescription(ByteBuf out, List<Integer> oids) {
         int start = begin(out, 't');
-        out.writeShort(types.size());
-        types.forEach(type -> out.writeInt(type.oid()));
+        out.writeShort(oids.size());
+        oids.forEach(out::writeInt);
         end(out, start);
     }
 

@@ -16,6 +16,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.sql.Connection;
+import java.sql.ParameterMetaData;
 import java.sql.PreparedStatement;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
@@ -259,13 +260,22 @@ class PostgresTypesTest {
     }
 
     @Test
-    void aResultHasTheTypeOfItsOwnSourcesEnum() throws SQLException {
+    void resultsAndParametersHaveTheTypeOfTheirOwnSourcesEnum() throws SQLException {
         String schema = "CREATE TYPE alias AS ENUM (%s); CREATE TABLE t (id int PRIMARY KEY, s alias, many alias[])";
         try (Following _ = Following.start("bought", Following.shared(0), schema.formatted("'new', 'paid'"));
                 Following _ = Following.start("vans", Following.shared(0), schema.formatted("'idle'"));
                 Connection session = Following.freshet().connect(1);
                 PreparedStatement query =
-                        session.prepareStatement("SELECT b.s, v.s, v.many FROM bought.t b, vans.t v")) {
+                        session.prepareStatement("SELECT b.s, v.s, v.many FROM bought.t b, vans.t v");
+                PreparedStatement filtered = session.prepareStatement(
+                        "SELECT FROM bought.t b, vans.t v WHERE b.s = ? AND v.s = ? AND v.many = ?")) {
+            ParameterMetaData parameters = filtered.getParameterMetaData();
+            assertThat(parameters.getParameterTypeName(1)).isEqualTo("alias");
+            assertThat(parameters.getParameterTypeName(2)).isEqualTo("\"vans\".\"alias\"");
+            assertThat(parameters.getParameterTypeName(3)).isEqualTo("\"vans\".\"_alias\"");
+            // The driver now declares those, and checks that they come back.
+            assertThat(filtered.getParameterMetaData().getParameterTypeName(2)).isEqualTo("\"vans\".\"alias\"");
+
             ResultSetMetaData columns = query.executeQuery().getMetaData();
             assertThat(columns.getColumnTypeName(1)).isEqualTo("alias");
             assertThat(columns.getColumnTypeName(2)).isEqualTo("\"vans\".\"alias\"");
