@@ -93,10 +93,11 @@ final class Circuit {
         return stages;
     }
 
-    Usage usage() {
+    Usage usage(long[] nanos) {
         return new Usage(
                 parts.stream().mapToLong(part -> part.store.bytes()).toArray(),
-                parts.stream().mapToLong(part -> part.operator.emitted()).toArray());
+                parts.stream().mapToLong(part -> part.operator.emitted()).toArray(),
+                nanos);
     }
 
     /** Frees the state of the operators that have been stopped, while none is at work. */
@@ -192,7 +193,8 @@ final class Circuit {
             case Op.Aggregate aggregate ->
                 new AggregateOperator(
                         aggregate, node.input().types(), growing.contains(node.input()), columns, workspace);
-            case Op.TopK top -> new TopKOperator(top, node.input().types(), columns, workspace);
+            case Op.TopK top when FirstFewOperator.suits(top) -> new FirstFewOperator(top, node.input().types(), growing.contains(node.input()), columns, workspace);
+case Op.TopK top -> new TopKOperator(top, node.input().types(), columns, workspace);
             case Op.Window window -> new WindowOperator(window, node.input().types(), columns, workspace);
             case Op.Threshold threshold ->
                 new ThresholdOperator(threshold, node.types().get(threshold.column()), columns, workspace);

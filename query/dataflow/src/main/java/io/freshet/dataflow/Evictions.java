@@ -22,15 +22,10 @@ final class Evictions {
     /** An operator that has taken less than this beyond its allowance may only have run cold code. */
     private static final long NOTABLE_NANOS = 25_000_000;
 
-    /** How much the operators may take beyond their allowances in one step. An eviction costs its views a fill, so it is much. */
-    private static final long STEP_NANOS = 1_000_000_000;
-
-    /** The same in a fill, for which nobody who has rows waits. */
+    /** How much the operators may take beyond their allowances in a fill, for which nobody who has rows waits. */
     private static final long FILL_NANOS = 3_000_000_000L;
 
-    /** The same once it has been passed in so many steps running, since steps queue. */
-    private static final long HABITUAL_NANOS = 300_000_000;
-
+    /** So many slow steps running are a habit. */
     private static final int HABITUAL_STEPS = 4;
 
     private final Profiler profiler;
@@ -47,6 +42,7 @@ final class Evictions {
     private long fedRows;
     private int slowSteps;
     private boolean isSlowStep;
+    private volatile Patience patience = Patience.USUAL;
 
     Evictions(Profiler profiler, int views, int ranges, long joinRows, Timesheet timesheet) {
         this.timesheet = timesheet;
@@ -83,8 +79,9 @@ final class Evictions {
                 slowest = slowest == Timesheet.NOBODY || spent > timesheet.spent(slowest) ? number : slowest;
             }
         }
-        isSlowStep |= excess > HABITUAL_NANOS;
-        if (excess > (step == 0 ? FILL_NANOS : slowSteps < HABITUAL_STEPS ? STEP_NANOS : HABITUAL_NANOS)) {
+        Patience limits = patience;
+        isSlowStep |= excess > limits.habitualNanos;
+        if (excess > (step == 0 ? FILL_NANOS : slowSteps < HABITUAL_STEPS ? limits.nanos : limits.habitualNanos)) {
             evict(profiler.viewsOf(slowest));
         }
         return true;
@@ -107,12 +104,16 @@ final class Evictions {
         step = tape.word(step);
     }
 
+    void setPatience(Patience next) {
+        patience = next;
+    }
+
     void fed(int rows) {
         fedRows += rows;
     }
 
     void stepEnded() {
-        timesheet.clear();
+        timesheet.stepEnded();
         slowSteps = isSlowStep ? Math.min(slowSteps + 1, HABITUAL_STEPS) : Math.max(0, slowSteps - 1);
         isSlowStep = false;
         step++;

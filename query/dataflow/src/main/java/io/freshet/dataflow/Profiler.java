@@ -8,6 +8,7 @@ import io.freshet.plan.OperatorProfile;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +19,9 @@ import java.util.stream.Stream;
 
 /** Knows which views each operator of a program works for, and so what each view costs. It is immutable. */
 public final class Profiler {
+    /** Time takes as many rows out of a sliding window as writes put in, and each is a pair of changes. */
+    private static final int CLOCK_MARGIN = 8;
+
     private final Program program;
     private final List<Long> viewIds;
     private final int[][] inputs;
@@ -30,7 +34,7 @@ public final class Profiler {
 
     /**
      * Each view's part of a range's state and work, in the order of the views. An operator counts equally toward all the
-     * views that it works for, and its work is the rows that it takes and gives. While none does any, no view has a part.
+     * views that it works for. Its work is its time or, where nothing is timed, the rows that it takes and gives. While none does any, no view has a part.
      */
     public record Shares(double[] state, double[] work) {}
 
@@ -60,7 +64,58 @@ public final class Profiler {
     }
 
     public Shares shares(Usage usage) {
-        return new Shares(apportion(step -> usage.stateBytes()[step]), apportion(step -> work(step, usage)));
+        return new Shares(apportion(step -> usage.stateBytes()[step]), apportion(cost(usage)));
+    }
+
+    /** For each view, the step that takes most of its share of the work, among those that have these descriptions. It is -1 if none takes any. */
+    public int[] costliest(Usage usage, List<Optional<String>> descriptions) {
+        ToLongFunction<Integer> cost = cost(usage);
+        int[] steps = new int[viewIds.size()];
+        double[] most = new double[viewIds.size()];
+        Arrays.fill(steps, -1);
+        stepsByViews.forEach((sharers, shared) -> shared.stream()
+                .filter(step -> descriptions.get(step).isPresent())
+                .max(Comparator.comparingLong(cost))
+                .ifPresent(step -> {
+                    double share = (double) cost.applyAsLong(step) / sharers.cardinality();
+                    sharers.stream().filter(view -> share > most[view]).forEach(view -> {
+                        most[view] = share;
+                        steps[view] = step;
+                    });
+                }));
+        return steps;
+    }
+
+    /** One for each step, or none if it only picks or renames columns. */
+    public List<Optional<String>> descriptions() {
+        return Explanation.of(program);
+    }
+
+    /** Whether the passing of time changes far more rows than the writes do, so that fewer writes would save little. */
+    public boolean isDrivenByClock(Usage usage) {
+        BitSet ofTimeAlone = new BitSet();
+        long written = 0;
+        long ticked = 0;
+        for (int step = 0; step < inputs.length; step++) {
+            Op op = program.steps().get(step).node().op();
+            int[] timeless = Arrays.stream(inputs[step])
+                    .filter(input -> !ofTimeAlone.get(input))
+                    .toArray();
+            if (op instanceof Op.Source) {
+                written += usage.rows()[step];
+            } else if (timeless.length == 0) {
+                ofTimeAlone.set(step, op instanceof Op.Clock || inputs[step].length > 0);
+            } else if (timeless.length < inputs[step].length) {
+                ticked += Math.max(0, usage.rows()[step] - rows(timeless[0], usage));
+            }
+        }
+        return ticked > CLOCK_MARGIN * written;
+    }
+
+    private ToLongFunction<Integer> cost(Usage usage) {
+        return Arrays.stream(usage.nanos()).anyMatch(nanos -> nanos > 0)
+                ? step -> usage.nanos()[step]
+                : step -> work(step, usage);
     }
 
     /** Some of the views, such that they and the others would each do much less work than all do together. There may be none. */
@@ -81,7 +136,7 @@ public final class Profiler {
     /** The same with a range's figures. Those that only pick or rename columns are left out. */
     public List<OperatorProfile> operatorsOf(long view, Usage usage) {
         int place = viewIds.indexOf(view);
-        List<Optional<String>> descriptions = Explanation.of(program);
+        List<Optional<String>> descriptions = descriptions();
         int[] shownAs = new int[inputs.length];
         List<OperatorProfile> operators = new ArrayList<>();
         for (int step = 0; step < inputs.length && place >= 0; step++) {

@@ -98,6 +98,9 @@ public interface RangeDataflow {
     /** Between two stages, stops the operators that work only for these views and others that it has given up on, and soon frees their state. */
     void evict(List<Long> views);
 
+    /** Any thread may call this at any time. It holds for the step that is under way too. */
+    void setPatience(Patience patience);
+
     /** The views that it has given up on, when told to or because of {@link Limits#joinRows}. Other ranges may still give some of their rows. */
     List<Long> evicted();
 

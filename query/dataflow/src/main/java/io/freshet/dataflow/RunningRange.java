@@ -163,6 +163,11 @@ final class RunningRange implements RangeDataflow {
     }
 
     @Override
+    public void setPatience(Patience patience) {
+        evictions.setPatience(patience);
+    }
+
+    @Override
     public List<Long> evicted() {
         return evictions.evicted().isEmpty()
                 ? List.of()
@@ -210,7 +215,7 @@ final class RunningRange implements RangeDataflow {
 
     @Override
     public Usage usage() {
-        return circuit.usage();
+        return circuit.usage(timesheet.totals());
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.core.Tombstones;
 import io.freshet.core.Versions;
+import io.freshet.core.codec.Since;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  * @param writtenAt the time that {@code 'now'} in its query stands for; null if that moves, as it did before dialect 3
  * @param called its name now; null if that is the stored one, in {@code public}
  * @param wording null before format 5
+ * @param needsConsent true if it slows the writers only of tables that its owner may write. Null if it was written before version 7, and slows any.
  */
 public record ViewDef(
         long id,
@@ -55,7 +57,8 @@ public record ViewDef(
         @Nullable String dialect,
         @Nullable Long writtenAt,
         @Nullable QualifiedName called,
-        @Nullable Wording wording) {
+        @Nullable Wording wording,
+        @Since(7) @Nullable Boolean needsConsent) {
 
     /** Lower ids are kept for what is built in. */
     private static final long DERIVED_ID_BIT = 1L << 62;
@@ -131,6 +134,7 @@ public record ViewDef(
                 timeZone,
                 dialect,
                 writtenAt,
+                null,
                 null,
                 null);
     }
@@ -213,7 +217,8 @@ public record ViewDef(
                 dialect,
                 writtenAt,
                 name.equals(new QualifiedName(Catalog.PUBLIC, stored)) ? null : name,
-                wording);
+                wording,
+                needsConsent);
     }
 
     ViewDef renamed(QualifiedName name) {
@@ -315,7 +320,8 @@ public record ViewDef(
                 dialect,
                 writtenAt,
                 called,
-                wording);
+                wording,
+                needsConsent);
     }
 
     /** This view, with the id, columns and plan that binding its query again has given. */
@@ -335,7 +341,8 @@ public record ViewDef(
                 bound.dialect,
                 writtenAt,
                 called,
-                bound.wording);
+                bound.wording,
+                needsConsent);
     }
 
     /** A definition that fails. It keeps its sources, so that a read still waits for the frontier that it asks for. */
@@ -375,7 +382,8 @@ public record ViewDef(
                 Integer.toString(ClusterVersion.spoken()),
                 writtenAt,
                 called,
-                wording);
+                wording,
+                needsConsent);
     }
 
     ViewDef withPlan(long newId, Plan newPlan, List<String> newSources) {
@@ -394,7 +402,8 @@ public record ViewDef(
                 dialect,
                 writtenAt,
                 called,
-                wording);
+                wording,
+                needsConsent);
     }
 
     /** Workers compute a view from the plans of those that it reads, so it is outdated if one of them is. */
@@ -424,7 +433,8 @@ public record ViewDef(
                 other,
                 writtenAt,
                 called,
-                wording);
+                wording,
+                needsConsent);
     }
 
     /** This definition, whose query means the same at that cluster version. */
@@ -466,7 +476,8 @@ public record ViewDef(
                 dialect,
                 writtenAt,
                 called,
-                wording);
+                wording,
+                needsConsent);
     }
 
     /** With the same names and types, and the same ids for their labels. */

@@ -112,7 +112,8 @@ class RenewalTest {
                 v.dialect(),
                 v.writtenAt(),
                 v.called(),
-                v.wording());
+                v.wording(),
+                v.needsConsent());
         catalog = catalog.apply(new CatalogChange.CreateView(old));
 
         catalog = catalog.apply(Replanner.raise(catalog, old, old.version() + 1, _ -> {}, ids::incrementAndGet));

@@ -10,6 +10,7 @@ import io.freshet.controller.placement.WorkerId;
 import io.freshet.controller.placement.Workers;
 import io.freshet.controller.protocol.PackedViews;
 import io.freshet.controller.protocol.Work;
+import io.freshet.core.ClusterVersion;
 import io.freshet.plan.Catalog;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
@@ -58,10 +59,11 @@ final class Dispatcher {
             for (Group.Member member : group.members()) {
                 Run run = member.run();
                 // Only range 0 publishes, so the others have no rank.
-                Work.Standing standing = new Work.Standing(run.id(), run.id() == heir ? rank : 0, dropped(group, run));
+                Work.Standing standing = new Work.Standing(
+                        run.id(), run.id() == heir ? rank : 0, dropped(group, member), cover(group, member));
                 for (WorkerId worker : run.workers()) {
                     duties.computeIfAbsent(worker, _ -> new ArrayList<>()).add(new Duty(run, standing));
-                    standing = new Work.Standing(run.id(), 0, standing.dropped());
+                    standing = new Work.Standing(run.id(), 0, standing.dropped(), standing.cover());
                 }
             }
         }
@@ -94,11 +96,27 @@ final class Dispatcher {
                         ids.stream().flatMap(id -> catalog.view(id).stream()).toList())));
     }
 
-    private static List<Long> dropped(Group group, Run run) {
+    private static Work.@Nullable Cover cover(Group group, Group.Member member) {
+        if (ClusterVersion.spoken() < 7) {
+            return null;
+        }
+        if (group.isCoveredBy(member)) {
+            return Work.Cover.COVERING;
+        }
+        return member.health().leased() && group.members().stream().anyMatch(group::isCoveredBy)
+                ? Work.Cover.COVERED
+                : null;
+    }
+
+    private static List<Long> dropped(Group group, Group.Member member) {
+        Run run = member.run();
         if (run.views().size() == group.views().size()) {
             return List.of();
         }
         Set<Long> live = new HashSet<>(group.views());
+        if (group.isCoveredBy(member)) {
+            live.addAll(group.carried());
+        }
         return run.views().stream().filter(view -> !live.contains(view)).toList();
     }
 

@@ -204,7 +204,10 @@ final class Leadership {
             }
             case Effect.Placed _ -> {
                 placing = false;
-                dispatcher.dispatch(groups(), state.catalog(), state.moments().lastSeq());
+                dispatcher.dispatch(
+                        planner.toBuild(groups()),
+                        state.catalog(),
+                        state.moments().lastSeq());
             }
             case Effect.MembershipSet _ -> {
                 watchers.membershipChanged();
@@ -403,7 +406,8 @@ final class Leadership {
         isUnsettled = !groups.stream().allMatch(Group::isSettled)
                 || !state.catalog().replacements().drafts().isEmpty();
         succession.tick(groups, elapsed);
-        dispatcher.dispatch(groups, state.catalog(), state.moments().lastSeq());
+        dispatcher.dispatch(
+                planner.toBuild(groups), state.catalog(), state.moments().lastSeq());
         watchers.describe(groups);
         histories.observe(groups);
         switchovers.advance(groups);

@@ -6,6 +6,7 @@ import io.freshet.core.KeyRange;
 import io.freshet.core.Moment;
 import io.freshet.core.row.RowBatch;
 import io.freshet.dataflow.Dataflow;
+import io.freshet.dataflow.Patience;
 import io.freshet.dataflow.RangeDataflow;
 import io.freshet.dataflow.Usage;
 import io.freshet.dataflow.operator.Timesheet;
@@ -224,6 +225,11 @@ final class Slices {
     /** Does long work on every slice's dataflow, which is given with its place in the range. */
     void forEach(ObjIntConsumer<RangeDataflow> work, Priority priority, Runnable done) {
         run(place -> work.accept(slices.get(place).dataflow, place), (long) count * PIECE_BYTES, priority, done);
+    }
+
+    /** It may be called during a job. */
+    void setPatience(Patience patience) {
+        slices.forEach(slice -> slice.dataflow.setPatience(patience));
     }
 
     /** Gives up on these views before the next stage. It may be called during a job. */

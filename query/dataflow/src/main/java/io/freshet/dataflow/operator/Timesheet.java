@@ -1,6 +1,5 @@
 package io.freshet.dataflow.operator;
 
-import java.util.Arrays;
 import java.util.function.LongSupplier;
 
 /** Says which of a range's operators has had the thread, and for how long, since the step began. */
@@ -28,6 +27,9 @@ public final class Timesheet {
     /** What each has had since the CPU time was last read. */
     private final long[] unchecked;
 
+    /** What each has had in the steps before this one. */
+    private final long[] earlier;
+
     private int current = NOBODY;
     private long readAt;
     private long uncheckedNanos;
@@ -37,7 +39,8 @@ public final class Timesheet {
         this.clocks = clocks;
         this.spent = new long[operators];
         this.unchecked = new long[operators];
-        clear();
+        this.earlier = new long[operators];
+        this.cpuAtCheck = clocks.cpuNanos().getAsLong();
     }
 
     /** The operator that is at work, or {@link #NOBODY}. */
@@ -63,6 +66,11 @@ public final class Timesheet {
         if (uncheckedNanos < CHECKED_NANOS) {
             return false;
         }
+        check();
+        return true;
+    }
+
+    private void check() {
         long cpu = clocks.cpuNanos().getAsLong();
         double running = Math.min(1, (double) (cpu - cpuAtCheck) / Math.max(1, uncheckedNanos));
         for (int operator = 0; operator < spent.length; operator++) {
@@ -71,7 +79,6 @@ public final class Timesheet {
         }
         uncheckedNanos = 0;
         cpuAtCheck = cpu;
-        return true;
     }
 
     /** The CPU time that the operator has had. */
@@ -79,10 +86,16 @@ public final class Timesheet {
         return spent[operator];
     }
 
-    public void clear() {
-        Arrays.fill(spent, 0);
-        Arrays.fill(unchecked, 0);
-        uncheckedNanos = 0;
-        cpuAtCheck = clocks.cpuNanos().getAsLong();
+    /** The CPU time that each operator has had in all the steps that have ended. */
+    public long[] totals() {
+        return earlier.clone();
+    }
+
+    public void stepEnded() {
+        check();
+        for (int operator = 0; operator < spent.length; operator++) {
+            earlier[operator] += spent[operator];
+            spent[operator] = 0;
+        }
     }
 }

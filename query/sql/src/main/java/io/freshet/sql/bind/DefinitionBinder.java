@@ -276,7 +276,8 @@ final class DefinitionBinder {
                 Integer.toString(context.clusterVersion),
                 context.environment.nowMicros() == 0 ? null : context.environment.nowMicros(),
                 null,
-                wording);
+                wording,
+                context.clusterVersion >= 7 ? true : null);
         List<TypeDetail.Enumeration> named = context.databases.namedEnums();
         return named.isEmpty() ? view : view.withMeanings(KnownEnums.withCasts(view.meanings(), named));
     }

@@ -85,6 +85,15 @@ public record User(long role, String name, long login) {
                 && view.plan().find(Plan.ViewScan.class).stream().allMatch(scan -> mayRead(catalog, scan.relation()));
     }
 
+    /** Whether the user may see a view's plan, which spells out the definitions of the views below it. */
+    public boolean maySeeInside(Catalog catalog, ViewDef view) {
+        List<ViewDef> inputs = view.plan().find(Plan.ViewScan.class).stream()
+                .flatMap(scan -> catalog.view(scan.viewId()).stream())
+                .toList();
+        return mayReadInputs(catalog, view)
+                && catalog.withDependencies(inputs).stream().allMatch(below -> mayReadInputs(catalog, below));
+    }
+
     /** Whether the user has any privilege on a table or view. */
     public boolean mayUse(Catalog catalog, long relation) {
         return catalog.rights().mayUse(roleIn(catalog), catalog.relationOf(relation));

@@ -20,6 +20,7 @@ public record ViewDetails(
         List<Column> columns,
         @Nullable String frontier,
         List<String> workers,
+        @Nullable String costliest,
         List<InputGraph.Vertex> graph,
         List<String> readers) {
 
@@ -46,6 +47,7 @@ public record ViewDetails(
                 view.columns().stream().map(Column::of).toList(),
                 state.frontier(),
                 state.workers(),
+                state.costliestOperator(),
                 InputGraph.of(view, overview.catalog(), overview.user()),
                 overview.catalog().dependents(view.id()).stream()
                         .filter(reader -> overview.user().mayRead(overview.catalog(), reader.id()))

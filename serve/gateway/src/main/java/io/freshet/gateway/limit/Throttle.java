@@ -4,20 +4,17 @@ import io.freshet.controller.client.ControllerClient;
 import io.freshet.controller.protocol.Watch;
 import io.freshet.core.Moment;
 import io.freshet.mirror.Mirror;
-import io.freshet.plan.Plan;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.store.ViewStatus;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -25,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Slows down the writers of a view's tables while it reports that it can't keep up with them. */
+/** Slows down the writers of a view's tables while it reports that it can't keep up with them, if it has the right to. */
 public final class Throttle {
     private static final Logger LOG = LoggerFactory.getLogger(Throttle.class);
     private static final Duration TICK = Duration.ofMillis(500);
@@ -90,31 +87,14 @@ public final class Throttle {
         for (Overrun each : overrun) {
             ViewStatus status = statuses.get(each.view().id());
             Moment published = status == null ? null : status.published();
-            if (published != null) {
+            Set<Long> tables = SlowedTables.of(each.view(), controller.catalog());
+            if (published != null && !tables.isEmpty()) {
                 Lag lag = new Lag(
-                        TimeUnit.MILLISECONDS.toNanos(controller.lagMillis(published)),
-                        each.wasMovedOut(),
-                        tablesUnder(each.view()));
+                        TimeUnit.MILLISECONDS.toNanos(controller.lagMillis(published)), each.wasMovedOut(), tables);
                 each.view().sources().forEach(source -> lags.merge(source, lag, Lag::and));
             }
         }
         paces.forEach((source, pace) -> adjust(source, pace, lags.get(source)));
-    }
-
-    private Set<Long> tablesUnder(ViewDef top) {
-        Set<Long> tables = new HashSet<>();
-        Set<Long> seen = new HashSet<>();
-        for (Queue<ViewDef> views = new ArrayDeque<>(List.of(top)); !views.isEmpty(); ) {
-            Plan plan = views.remove().plan();
-            plan.find(Plan.TableScan.class)
-                    .forEach(scan -> tables.add(scan.table().id()));
-            for (Plan.ViewScan scan : plan.find(Plan.ViewScan.class)) {
-                if (seen.add(scan.viewId())) {
-                    controller.catalog().view(scan.viewId()).ifPresent(views::add);
-                }
-            }
-        }
-        return tables;
     }
 
     private void adjust(String source, Pace pace, @Nullable Lag lag) {

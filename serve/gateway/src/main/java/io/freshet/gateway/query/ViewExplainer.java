@@ -10,7 +10,6 @@ import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.OperatorProfile;
-import io.freshet.plan.Plan;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.net.CallClient;
 import io.freshet.runtime.net.Outcome;
@@ -50,7 +49,7 @@ public final class ViewExplainer {
             if (load != null) {
                 lines.add("Its share: " + size(load.stateBytes()) + " of state, " + cores(load.cores()));
             }
-            if (!maySeeInside(view)) {
+            if (!user.maySeeInside(catalog, view)) {
                 lines.add("Its plan is shown to those who may read all that it is made from.");
                 return CompletableFuture.completedFuture(lines);
             }
@@ -70,7 +69,7 @@ public final class ViewExplainer {
 
     /** The plan that a new view would have once it had been merged with the views over the same sources. */
     public CompletableFuture<List<String>> explainNew(ViewDef view) {
-        if (!maySeeInside(view)) {
+        if (!user.maySeeInside(catalog, view)) {
             throw User.denied("for what view " + view.name() + " would be made from");
         }
         List<ViewDef> peers = user.views(catalog).stream()
@@ -94,15 +93,6 @@ public final class ViewExplainer {
                         .newProfiler()
                         .operatorsOf(view.id()))
                 .thenApply(operators -> draw(view, operators, false, lines));
-    }
-
-    /** The plan spells out the definitions of the views below this one. */
-    private boolean maySeeInside(ViewDef view) {
-        List<ViewDef> inputs = view.plan().find(Plan.ViewScan.class).stream()
-                .flatMap(scan -> catalog.view(scan.viewId()).stream())
-                .toList();
-        return user.mayReadInputs(catalog, view)
-                && catalog.withDependencies(inputs).stream().allMatch(below -> user.mayReadInputs(catalog, below));
     }
 
     /** The sum over the run's key ranges, or nothing unless all of them answer. */

@@ -46,6 +46,7 @@ final class FreshetSchema {
                         .column("stored_rows", INT8, ViewState::storedRows)
                         .column("stored_bytes", INT8, ViewState::storedBytes)
                         .column("disk_bytes", INT8, ViewState::diskBytes)
+                        .column("costliest_operator", TEXT, ViewState::costliestOperator)
                         .build(),
                 SystemRelation.fetched("freshet.definitions", FreshetSchema::definitions)
                         .column("position", SqlType.INT4, Map.Entry::getKey)

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param holder the run that its store has leased it to
  * @param settled whether it and its standby are built, and are not being moved
  * @param cpuCores its share of its group's processor time; null until it has workers, and then so is its share of the state
+ * @param costliestOperator the one that takes most of that; null if none has work, or the user may not see its plan
  * @param diskBytes its share of the state that workers have in files
  * @param storedRows its different rows, and then their size on each of its store's voters; null if its store doesn't say
  * @param fillPercent how far the first fill of the view, or of its replacement, has come; null if there is none
@@ -39,6 +40,7 @@ public record ViewState(
         List<String> workers,
         boolean settled,
         @Nullable Double cpuCores,
+        @Nullable String costliestOperator,
         @Nullable Long stateBytes,
         @Nullable Long diskBytes,
         @Nullable Long storedRows,
@@ -72,6 +74,7 @@ public record ViewState(
                 workers,
                 settled,
                 cpuCores,
+                costliestOperator != null && user.maySeeInside(catalog, view) ? costliestOperator : null,
                 stateBytes,
                 diskBytes,
                 storedRows,
@@ -102,6 +105,7 @@ public record ViewState(
                 cluster.controller().workers(view.id(), status == null ? null : status.holder()),
                 published != null && cluster.controller().isSettled(view.id()),
                 load == null ? null : load.cores(),
+                load == null ? null : load.costliest(),
                 load == null ? null : load.stateBytes(),
                 load == null ? null : load.diskBytes(),
                 status == null ? null : status.size().rows(),

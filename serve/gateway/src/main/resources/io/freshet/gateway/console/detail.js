@@ -57,7 +57,7 @@ function showNothing(why) {
   showRowsOf(undefined);
 }
 
-function showFacts({ view, frontier, workers, readers, graph, sql }) {
+function showFacts({ view, frontier, workers, costliest, readers, graph, sql }) {
   show(
     byId("detail-facts"),
     el("header", {}, el("h2", {}, view.name), viewPill(view)),
@@ -74,6 +74,7 @@ function showFacts({ view, frontier, workers, readers, graph, sql }) {
           "Cost",
           `${cpu(view.cores)} of a core, ${bytes(view.state_bytes)} of state in memory and ${bytes(view.disk_bytes)} in files`,
         ),
+      costliest && fact("Costliest operator", el("span", { class: "mono" }, costliest)),
       view.fill_percent !== undefined &&
         fact("Filled", [el("progress", { max: 100, value: view.fill_percent }), ` ${view.fill_percent}%`]),
       view.replacement && fact("New definition", view.replacement),

@@ -9,12 +9,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * One view's part of what its run costs. A standby needs as much state again.
  *
+ * @param costliest the operator that takes most of its cores, in the range where it takes most
  * @param fillPercent how much of its tables the run has read, while no run of the view has caught up
  */
 public record ViewLoad(
         double cores,
         long stateBytes,
         long diskBytes,
+        @Nullable String costliest,
         RunLoad run,
         @Nullable Integer fillPercent) {
     /** By view, from the run that holds its lease or else is furthest along. An evicted view is in its newest group. */
@@ -41,8 +43,15 @@ public record ViewLoad(
                 double ownCores = 0;
                 double ownBytes = 0;
                 double onDisk = 0;
+                double mostCores = 0;
+                String costliest = null;
                 for (RangeLoad range : reporting) {
-                    ownCores += range.cores() * range.shares().workOf(place) * cores;
+                    double here = range.cores() * range.shares().workOf(place) * cores;
+                    if (here > mostCores) {
+                        mostCores = here;
+                        costliest = range.shares().costliestOf(place);
+                    }
+                    ownCores += here;
                     ownBytes += range.stateBytes() * range.shares().stateOf(place) * bytes;
                     onDisk += range.diskBytes() * range.shares().stateOf(place) * bytes;
                 }
@@ -52,6 +61,7 @@ public record ViewLoad(
                                 ownCores,
                                 Math.round(ownBytes),
                                 Math.round(onDisk),
+                                costliest,
                                 run,
                                 run.ready() ? null : run.fillPercent()));
             }

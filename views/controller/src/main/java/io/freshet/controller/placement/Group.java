@@ -22,10 +22,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param views those of its views that still exist and take steps, and have not been evicted
  * @param evicted those that need another group, because they held up this one, or a store could not hold them
+ * @param carried those of them that one of its standbys publishes, until another group does
  * @param members its runs, oldest first
  * @param superseded whether newer groups have all of its views
  */
-public record Group(long id, List<Long> views, List<Long> evicted, List<Member> members, boolean superseded) {
+public record Group(
+        long id, List<Long> views, List<Long> evicted, List<Long> carried, List<Member> members, boolean superseded) {
     /** A run, its health and its load. */
     public record Member(Run run, RunHealth health, RunLoad load) {
         /** Whether its load is that of its steps, rather than unknown or that of its fill. */
@@ -62,11 +64,38 @@ public record Group(long id, List<Long> views, List<Long> evicted, List<Member> 
                     id,
                     existing.stream().filter(hasLeft.negate()).toList(),
                     existing.stream().filter(hasLeft).toList(),
+                    List.of(),
                     members,
                     superseded));
             inNewerGroups.addAll(existing);
         }
-        return groups.reversed();
+        return groups.reversed().stream()
+                .map(group -> group.withCarried(groups, workers))
+                .toList();
+    }
+
+    private Group withCarried(List<Group> all, Workers workers) {
+        if (evicted.isEmpty()) {
+            return this;
+        }
+        Set<Long> kept = new HashSet<>();
+        for (Member member : members) {
+            if (isCoveredBy(member)) {
+                Set<Long> own = new HashSet<>(member.run().views());
+                workers.dropped(member.run()).forEach(own::remove);
+                kept.addAll(own);
+            }
+        }
+        all.stream()
+                .filter(other -> other.isPublishing() || other.isBroken())
+                .forEach(other -> other.views.forEach(kept::remove));
+        return new Group(
+                id, views, evicted, evicted.stream().filter(kept::contains).toList(), members, superseded);
+    }
+
+    /** Whether this run stands by, ready, while another publishes. It could then go on with a view that the other gave up. */
+    public boolean isCoveredBy(Member member) {
+        return member.health().isReady() && !member.health().leased() && isPublishing();
     }
 
     public List<String> sources() {

@@ -42,6 +42,9 @@ public final class Planner {
     private static final Duration RECENT = Duration.ofMinutes(3);
 
     private static final Duration MERGE_AFTER_BREAK = Duration.ofMinutes(30);
+    /** A view that a standby carries is not filled in its new group at once, since that would take processors from its costly step. */
+    private static final Duration CARRIED_ALONE = Duration.ofSeconds(3);
+
     /** One group is examined for a move this often, so that hundreds of them never hold up a moment. */
     private static final Duration EXAMINE_EVERY = Duration.ofMillis(100);
 
@@ -69,6 +72,7 @@ public final class Planner {
     private final Map<Long, Duration> startedAt = new HashMap<>();
     private final Rests rests = new Rests();
     private final Set<Long> knownEvicted = new HashSet<>();
+    private final Affinity affinity = new Affinity();
     private final Handovers handovers = new Handovers();
     private final Rebalancer rebalancer;
     private final SavedRuns saved;
@@ -121,6 +125,23 @@ public final class Planner {
         catalogChangedAt = now;
     }
 
+    /** The groups whose workers are to be told of their runs. A new group of carried views is logged at once, so that it outlasts a restart, and built later. */
+    public List<Group> toBuild(List<Group> groups) {
+        Set<Long> carried =
+                groups.stream().flatMap(group -> group.carried().stream()).collect(Collectors.toSet());
+        return groups.stream()
+                .filter(group -> group.views().isEmpty()
+                        || !carried.containsAll(group.views())
+                        || group.members().stream()
+                                .anyMatch(member -> age(member.run()).compareTo(CARRIED_ALONE) >= 0))
+                .toList();
+    }
+
+    /** A run that an earlier leader started counts as old. */
+    private Duration age(Run run) {
+        return now.minus(startedAt.getOrDefault(run.id(), Births.KEPT.negated()));
+    }
+
     public Placement.Change plan(Situation situation) {
         firstOwnGroup = Math.min(firstOwnGroup, situation.nextGroup());
         handovers.beginRound(now);
@@ -163,6 +184,7 @@ public final class Planner {
             births.placed(placed);
             births.forgetIf(view ->
                     isDropped(view) || (placed.contains(view) && !Regrouping.mayRestart(births.waited(view, now))));
+            affinity.forgetOthers(situation.catalog());
             situation.groups().forEach(group -> rehouse(group, placed));
             List<Group> replaced = new ArrayList<>();
             waitingViews(placed).entrySet().stream()
@@ -237,29 +259,39 @@ public final class Planner {
             return followed.unreadyAt(view, moment.frontier()).isEmpty();
         }
 
-        /** New views get a side group, which takes in any other that is young and still filling. */
+        /** New views get side groups, which take in any others that are young and still filling, as far as they belong together. */
         private void placeNew(List<String> sources, List<Long> views, List<Group> existing, List<Group> replaced) {
             Moment latest = moments.latest(sources);
             if (latest == null) {
                 return;
             }
-            // No view may start before its own birth, so they all start at the last one's.
-            Moment start = views.stream()
-                    .map(view -> recentBirth(view, latest))
-                    .reduce(Round::later)
-                    .orElse(latest);
-            List<Long> all = new ArrayList<>(views);
-            for (Group group : existing) {
-                Run run = group.speaker().run();
-                if (group.isUnfilled()
-                        && isMergeable(group)
-                        && Regrouping.mayRestart(births.longestWait(group.views(), now))) {
-                    all.addAll(group.views());
-                    start = later(start, run.start());
-                    replaced.add(group);
+            List<Group> young = existing.stream()
+                    .filter(group -> group.isUnfilled()
+                            && isMergeable(group)
+                            && Regrouping.mayRestart(births.longestWait(group.views(), now)))
+                    .toList();
+            List<List<Long>> units = Stream.concat(
+                            views.stream().map(List::of), young.stream().map(Group::views))
+                    .toList();
+            for (List<Long> part : affinity.parts(units, situation)) {
+                Set<Long> members = Set.copyOf(part);
+                // No view may start before its own birth, so they all start at the last one's.
+                Optional<Moment> born = views.stream()
+                        .filter(members::contains)
+                        .map(view -> recentBirth(view, latest))
+                        .reduce(Round::later);
+                if (born.isPresent()) {
+                    List<Group> taken = young.stream()
+                            .filter(group -> members.containsAll(group.views()))
+                            .toList();
+                    replaced.addAll(taken);
+                    startGroup(
+                            part,
+                            taken.stream()
+                                    .map(group -> group.speaker().run().start())
+                                    .reduce(born.get(), Round::later));
                 }
             }
-            startGroup(all, start);
         }
 
         private Moment recentBirth(long view, Moment otherwise) {
@@ -273,14 +305,8 @@ public final class Planner {
             if (latest == null) {
                 return;
             }
-            List<Group> merged = isCalm() && now.compareTo(mergeAfter) >= 0 && groups.size() > 1
-                    ? asManyAsFit(Regrouping.toMerge(
-                            groups.stream()
-                                    .filter(group ->
-                                            group.speaker().isMeasured() && isMergeable(group) && isLasting(group))
-                                    .toList(),
-                            quiet))
-                    : List.of();
+            List<Group> merged =
+                    isCalm() && now.compareTo(mergeAfter) >= 0 && groups.size() > 1 ? toMerge(groups) : List.of();
             if (!merged.isEmpty()) {
                 startGroup(
                         merged.stream().flatMap(group -> group.views().stream()).toList(), latest);
@@ -297,6 +323,34 @@ public final class Planner {
                     repair(group, latest);
                 }
             }
+        }
+
+        private List<Group> toMerge(List<Group> groups) {
+            List<Group> free = groups.stream()
+                    .filter(group -> group.speaker().isMeasured() && isMergeable(group) && isLasting(group))
+                    .toList();
+            return affinity.mergeable(free, situation).stream()
+                    .map(related -> asManyAsFit(Regrouping.toMerge(related, quiet)))
+                    .filter(chosen -> !chosen.isEmpty())
+                    .findFirst()
+                    .orElse(List.of());
+        }
+
+        /** Splits a group whose tables have grown since its views were put together, and says whether it did. */
+        private boolean splitByTables(Group group, Moment latest) {
+            if (!isCalm() || !isLasting(group)) {
+                return false;
+            }
+            List<List<Long>> parts =
+                    affinity.parts(group.views().stream().map(List::of).toList(), situation);
+            if (parts.size() > 1) {
+                LOG.info(
+                        "Splitting group {} in {}, because its views have no table in common",
+                        group.id(),
+                        parts.size());
+                parts.forEach(part -> startGroup(part, latest));
+            }
+            return parts.size() > 1;
         }
 
         /** Groups may share no work, so a merge takes no more of them than one set of workers could carry side by side. */
@@ -470,7 +524,7 @@ public final class Planner {
                     .count();
             for (Group group : due) {
                 Moment latest = moments.latest(group.sources());
-                if (latest == null || moving >= mostMoves) {
+                if (latest == null || moving >= mostMoves || splitByTables(group, latest)) {
                     continue;
                 }
                 Rebalancer.Move move =
@@ -529,11 +583,6 @@ public final class Planner {
 
         private void stop(List<Run> runs) {
             runs.forEach(run -> stopped.add(run.id()));
-        }
-
-        /** A run that an earlier leader started counts as old. */
-        private Duration age(Run run) {
-            return now.minus(startedAt.getOrDefault(run.id(), Births.KEPT.negated()));
         }
 
         private static Moment later(Moment first, Moment second) {

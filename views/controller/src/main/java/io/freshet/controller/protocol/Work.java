@@ -6,6 +6,8 @@ import io.freshet.controller.placement.RangeReport;
 import io.freshet.controller.placement.Run;
 import io.freshet.controller.placement.SavedRange;
 import io.freshet.controller.placement.WorkerId;
+import io.freshet.core.codec.Since;
+import io.freshet.core.codec.Tag;
 import io.freshet.runtime.health.Health;
 import io.freshet.runtime.net.Protocol;
 import java.time.Duration;
@@ -54,7 +56,22 @@ public final class Work {
      * What is asked of a run right now.
      *
      * @param rank positive if the run should take the leases of its views, and 0 if it should stand by
-     * @param dropped its views that no longer exist
+     * @param dropped its views that no longer exist, or that other groups have taken
+     * @param cover null if the group lacks a ready holder or a ready standby
      */
-    public record Standing(long run, long rank, List<Long> dropped) {}
+    public record Standing(
+            long run,
+            long rank,
+            List<Long> dropped,
+            @Since(7) @Nullable Cover cover) {}
+
+    /** A run's part in keeping a costly view from holding up the others of its group. */
+    public enum Cover {
+        /** It holds the leases, and gives up such a view at once. */
+        @Tag(1)
+        COVERED,
+        /** It stands by, and publishes the views that the holder gives up. */
+        @Tag(2)
+        COVERING
+    }
 }

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -126,8 +127,25 @@ final class FakeCluster {
 
     /** In one transaction. */
     void createViews(LongStream ids, int source) {
+        createViews(ids, _ -> table(source));
+    }
+
+    /** Another table of the first source. */
+    TableDef createTable(long id, long rows) {
+        TableDef table = new TableDef(id, SOURCES.getFirst(), "t" + id, COLUMNS, List.of(0));
+        catalog = catalog.apply(new CatalogChange.CreateTable(table));
+        tableRows.put(id, rows);
+        return table;
+    }
+
+    void createViews(LongStream ids, LongFunction<TableDef> tableOf) {
         List<ViewDef> views = ids.mapToObj(id -> new ViewDef(
-                        id, "v" + id, "", COLUMNS, new Plan.TableScan(table(source)), List.of(SOURCES.get(source))))
+                        id,
+                        "v" + id,
+                        "",
+                        COLUMNS,
+                        new Plan.TableScan(tableOf.apply(id)),
+                        List.of(tableOf.apply(id).source())))
                 .toList();
         views.forEach(view -> catalog = catalog.apply(new CatalogChange.CreateView(view)));
         planner.expect(views, 0);
