@@ -193,8 +193,7 @@ final class Circuit {
             case Op.Aggregate aggregate ->
                 new AggregateOperator(
                         aggregate, node.input().types(), growing.contains(node.input()), columns, workspace);
-            case Op.TopK top when FirstFewOperator.suits(top) -> new FirstFewOperator(top, node.input().types(), growing.contains(node.input()), columns, workspace);
-case Op.TopK top -> new TopKOperator(top, node.input().types(), columns, workspace);
+            case Op.TopK top -> new TopKOperator(top, node.input().types(), columns, workspace);
             case Op.Window window -> new WindowOperator(window, node.input().types(), columns, workspace);
             case Op.Threshold threshold ->
                 new ThresholdOperator(threshold, node.types().get(threshold.column()), columns, workspace);

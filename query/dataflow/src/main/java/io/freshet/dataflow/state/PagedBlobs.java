@@ -22,23 +22,9 @@ final class PagedBlobs implements Blobs, Tape.Part {
 
     @Override
     public byte[] get(int blob) {
-        return Arrays.copyOfRange(page(blob), start(blob), start(blob) + length(blob));
-}
-
-@Override
-public byte[] page(int blob) {
-return arena.page(blob);
-}
-
-@Override
-public int start(int blob) {
-return Arena.offset(blob) + Integer.BYTES;
-}
-
-@Override
-public int length(int blob) {
-return arena.getInt(blob, 0);
-}
+        int start = Arena.offset(blob) + Integer.BYTES;
+        return Arrays.copyOfRange(arena.page(blob), start, start + arena.getInt(blob, 0));
+    }
 
     @Override
     public void remove(int blob) {
