@@ -95,6 +95,20 @@ final class Ledger {
         });
     }
 
+    /** A statement on one of a few stretches of keys, so that long transactions often run side by side, and sometimes overlap. */
+    static Step randomStepOnAStretch(Statements sql, RandomGenerator random, int size) {
+        int length = size / 6;
+        long first = (long) random.nextInt(12) * length + (random.nextInt(4) == 0 ? 5 : 0);
+        String condition = "id BETWEEN %d AND %d".formatted(first, first + length - 1);
+        Where where = (key, _) -> key >= first && key < first + length;
+        return switch (random.nextInt(8)) {
+            case 0 -> delete(sql, condition, where);
+            case 1, 2 -> load(sql, first, length);
+            case 3 -> select(sql, condition, where);
+            default -> add(sql, random.nextInt(1, 100), condition, where);
+        };
+    }
+
     static Step load(Statements sql, long first, int count) {
         Operation load = sql.load("accounts", first, first + count - 1, id -> new long[] {id, id % OWNERS, 0});
         return new Step("COPY from " + first, load, ledger -> {

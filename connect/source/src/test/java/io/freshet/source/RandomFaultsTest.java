@@ -40,24 +40,26 @@ class RandomFaultsTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void everyAnswerFitsOneSerialHistory(long seed) {
-        new Run(seed, false).runAndCheck();
-    }
-
-    @ParameterizedTest
-    @MethodSource("seeds")
-    void readingAheadEndsOnTheSameRows(long seed) {
-        new Run(seed, true).runAndCheck();
+        new Run(seed, Traffic.PLAIN).runAndCheck();
     }
 
     @Test
     void aSeedReplaysExactly() {
-        assertThat(new Run(99, false).runAndCheck()).isEqualTo(new Run(99, false).runAndCheck());
+        assertThat(new Run(99, Traffic.PLAIN).runAndCheck()).isEqualTo(new Run(99, Traffic.PLAIN).runAndCheck());
+    }
+
+    enum Traffic {
+        PLAIN,
+        /** Wide statements wait for a reader that takes them ahead. */
+        PREPARED,
+        /** Many more are wide, or long, and some insist. */
+        SIDE_BY_SIDE
     }
 
     /** A transaction, the digests that it was answered, and the newest position acknowledged before it began. */
     private record Finished(List<Ledger.Step> steps, List<Long> digests, long notBefore) {}
 
-    private static final class Run {
+    static final class Run {
         private final SimulatedSource source;
         private final Simulation sim;
         private final TreeMap<Long, Finished> committed = new TreeMap<>();
@@ -66,13 +68,15 @@ class RandomFaultsTest {
 
         private final TreeMap<Long, Integer> contentsSeen = new TreeMap<>();
         private final boolean prepares;
+        private final boolean isWide;
         private long lastAcknowledged;
         private long lastMoment;
         private int busySessions;
         private boolean stopped;
 
-        Run(long seed, boolean prepares) {
-            this.prepares = prepares;
+        Run(long seed, Traffic traffic) {
+            this.prepares = traffic != Traffic.PLAIN;
+            this.isWide = traffic == Traffic.SIDE_BY_SIDE;
             source = new SimulatedSource(
                     seed,
                     Ledger.SCHEMA,
@@ -85,7 +89,7 @@ class RandomFaultsTest {
                     "source.window_bytes",
                     seed % 2 == 0 ? 30_000 : 3_000_000,
                     "source.prepare_rows",
-                    prepares ? 100 + 400 * (seed % 3) : 50_000);
+                    prepares ? 100 + 200 * (seed % 7) : 50_000);
             sim = source.sim;
         }
 
@@ -93,6 +97,10 @@ class RandomFaultsTest {
             sim.network().setWindow(8 << sim.random().nextInt(8, 18));
             new Session(source.writer, List.of(Ledger.load(source.sql, 0, ROWS)), false).proceed();
             sim.runUntil(() -> lastAcknowledged == 1);
+            if (isWide) {
+                // Computing then takes time, so that requests arrive in the middle of jobs.
+                sim.setEventSpacing(Duration.ofNanos(20_000));
+            }
             SourceWriter second = SourceWriter.connect(sim.tool("other"), SimulatedSource.NAME);
             for (int i = 1; i < SESSIONS; i++) {
                 startSession(second);
@@ -182,9 +190,11 @@ class RandomFaultsTest {
 
         private void startSession(SourceWriter writer) {
             RandomGenerator random = sim.random();
-            int length = random.nextInt(12) == 0 ? 12 : random.nextInt(1, 4);
+            int length = random.nextInt(isWide ? 4 : 12) == 0 ? 12 : random.nextInt(1, 4);
             List<Ledger.Step> steps = IntStream.range(0, length)
-                    .mapToObj(_ -> Ledger.randomStep(source.sql, random, ROWS))
+                    .mapToObj(_ -> isWide && random.nextInt(3) == 0
+                            ? Ledger.randomStepOnAStretch(source.sql, random, ROWS)
+                            : Ledger.randomStep(source.sql, random, ROWS))
                     .toList();
             new Session(writer, steps, random.nextBoolean()).proceed();
         }
@@ -203,6 +213,10 @@ class RandomFaultsTest {
                 this.record = new Finished(steps, new ArrayList<>(), lastAcknowledged);
                 this.interactive = interactive;
                 busySessions++;
+                if (isWide && sim.random().nextInt(6) == 0) {
+                    transaction.insist(Duration.ofMillis(100));
+                    transaction.takeTurns(sim.random().nextBoolean());
+                }
             }
 
             void proceed() {

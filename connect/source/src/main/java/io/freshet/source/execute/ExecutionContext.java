@@ -4,6 +4,7 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.plan.TableDef;
 import io.freshet.source.state.Database;
+import java.util.List;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param database with the changes of every transaction that has been proposed
  * @param definitions the latest that the source knows of each table, by its id
  * @param lastNumbers the last serial number that each has used up
+ * @param pending the big commits that are being logged
  * @param maxTransactionBytes the most that one transaction may write
  */
 public record ExecutionContext(
@@ -23,6 +25,7 @@ public record ExecutionContext(
         RecentWrites recentWrites,
         IndexAdvisor advisor,
         ReturnedRows returned,
+        List<PendingCommit> pending,
         long maxTransactionBytes) {
 
     void checkWritten(long bytes) {

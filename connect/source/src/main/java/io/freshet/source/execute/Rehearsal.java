@@ -51,6 +51,7 @@ public final class Rehearsal {
                 new RecentWrites(0),
                 new IndexAdvisor(_ -> {}),
                 new ReturnedRows(Long.MAX_VALUE),
+                List.of(),
                 Long.MAX_VALUE);
         List<Statement> statements = new ArrayList<>();
         for (int round = 0; round < ROUNDS; round++) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One table as one transaction sees it: with its own changes, and noting what it reads. */
 final class TableWork {
+    private final Workspace workspace;
     private final ExecutionContext context;
     private final Table table;
 
@@ -52,8 +53,9 @@ final class TableWork {
     /** The keys that the latest upsert from a query has stored. */
     private @Nullable SpillingMap upserted;
 
-    TableWork(ExecutionContext context, TableShape shape, boolean watched) {
-        this.context = context;
+    TableWork(Workspace workspace, TableShape shape, boolean watched) {
+        this.workspace = workspace;
+        this.context = workspace.context();
         this.table = context.database().table(shape.definition().id());
         this.shape = shape;
         this.reads = watched ? new ReadSet() : null;
@@ -189,6 +191,7 @@ final class TableWork {
         observe(context.recentWrites().ofKey(table, key));
         if (reads != null) {
             reads.addKey(key);
+            notePending(key);
         }
         return peek(key);
     }
@@ -204,6 +207,7 @@ final class TableWork {
         observe(context.recentWrites().ofValue(table, column.column(), value));
         if (reads != null) {
             reads.addValue(column, value);
+            notePending(null);
         }
     }
 
@@ -212,6 +216,7 @@ final class TableWork {
         observe(context.recentWrites().ofTable(table));
         if (reads != null) {
             reads.addCondition(filter, bindings);
+            notePending(null);
         }
     }
 
@@ -241,6 +246,7 @@ final class TableWork {
         if (depth > 0) {
             undoLog().beforeWrite(key);
         }
+        notePending(key);
         loggedRows++;
         loggedBytes += key.length() + (oldRow == null ? 0 : oldRow.length()) + (newRow == null ? 0 : newRow.length());
         overlay.write(key, oldRow != null, newRow);
@@ -256,6 +262,7 @@ final class TableWork {
     long noteWhole() {
         long changed = context.recentWrites().ofTable(table);
         observe(changed);
+        notePending(null);
         if (reads != null) {
             reads.addEverything();
         }
@@ -271,6 +278,7 @@ final class TableWork {
                 reads.addEverything();
             }
         }
+        notePending(null);
         long count = rowCount();
         overlay = new Overlay(true);
         loggedRows = table.rowCount();
@@ -337,6 +345,13 @@ final class TableWork {
     /** Whether another transaction's change could alter anything that this one read or wrote. */
     boolean isTouchedBy(Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
         return overlay.covers(key) || Check.notNull(reads, "the read set").isTouchedBy(key, oldRow, newRow);
+    }
+
+    /** See {@link PendingCommit#onUse}. */
+    private void notePending(@Nullable Slice key) {
+        for (int i = 0; reads != null && i < context.pending().size(); i++) {
+            context.pending().get(i).onUse(workspace, table.id(), key);
+        }
     }
 
     private long rowCount() {

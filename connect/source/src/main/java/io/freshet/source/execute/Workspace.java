@@ -265,7 +265,7 @@ public final class Workspace {
         restores |= statement.isRestore();
         TableWork work = find(statement.shape().definition().id());
         if (work == null) {
-            work = new TableWork(context, statement.shape(), watched);
+            work = new TableWork(this, statement.shape(), watched);
             tables.add(work);
         }
         work.startStatement(depth);
@@ -312,7 +312,8 @@ public final class Workspace {
         return fence != null && fence.notes().joint() != 0;
     }
 
-    private @Nullable TableWork find(long tableId) {
+    @Nullable
+    TableWork find(long tableId) {
         for (TableWork work : tables) {
             if (work.table().id() == tableId) {
                 return work;

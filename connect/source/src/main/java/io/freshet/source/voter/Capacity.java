@@ -7,6 +7,7 @@ import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.source.execute.Workspace;
 import io.freshet.source.state.Database;
 import java.time.Duration;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses writes before they fill the voters' disks or pass a quota. Deleting is always allowed, so that can be mended. */
@@ -24,7 +25,7 @@ final class Capacity {
 
     private final Env env;
     private final Database database;
-    private final KeptWorkspaces kept;
+    private final ToLongFunction<Workspace> bytesBeside;
     private final Proposer proposer;
     private final long maxBytes;
 
@@ -32,13 +33,13 @@ final class Capacity {
     private final long slackBytes;
 
     private long tableBytes;
-    private long keptBytes;
     private long measuredNanos;
 
-    Capacity(Env env, Database database, KeptWorkspaces kept, Proposer proposer) {
+    /** @param bytesBeside gives the size of the other open transactions' rows */
+    Capacity(Env env, Database database, ToLongFunction<Workspace> bytesBeside, Proposer proposer) {
         this.env = env;
         this.database = database;
-        this.kept = kept;
+        this.bytesBeside = bytesBeside;
         this.proposer = proposer;
         this.maxBytes = env.config().get(ClusterSetting.SOURCE_DATA_BYTES);
         this.slackBytes = Math.min(MAX_SLACK_BYTES, env.config().get(ClusterSetting.CONSENSUS_DISK_RESERVE_BYTES) / 2);
@@ -74,10 +75,9 @@ final class Capacity {
         if (!small || env.nanoTime() - measuredNanos >= MEASURE_NANOS) {
             measuredNanos = env.nanoTime();
             tableBytes = database.byteSize();
-            keptBytes = kept.byteSize();
         }
         // While a big transaction commits, the primary has it both in its workspace and staged.
-        long needed = small ? workspace.byteSize() : 2 * workspace.byteSize() + keptBytes;
+        long needed = small ? workspace.byteSize() : 2 * workspace.byteSize() + bytesBeside.applyAsLong(workspace);
         return tableBytes + needed <= maxBytes
                 ? null
                 : new SqlError(

@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Ends jobs: commits those that are small enough for one entry, and answers each as soon as it may be answered. */
@@ -41,15 +42,13 @@ final class Committer {
     private final Definitions definitions;
     private final RowBuilder changes = new RowBuilder();
 
-    /** Whoever may have to be committed before a change can be. */
+    /** Whoever may have to be committed before a change can be. If it objects, it sees to it that the request is run again. */
     @FunctionalInterface
     interface Guard {
-        Guard NONE = (_, _) -> true;
-
         /** Whether a commit may go ahead now, which would alter what the workspaces that it {@code touches} have read or written. */
         boolean allows(Submission submission, Predicate<Workspace> touches);
 
-        default boolean allowsFence(TableDef table) {
+        default boolean allowsFence(Submission submission, TableDef table) {
             return true;
         }
     }
@@ -61,14 +60,15 @@ final class Committer {
             Acknowledgements acknowledgements,
             KeptWorkspaces kept,
             Clearance clearance,
-            Definitions definitions) {
+            Definitions definitions,
+            ToLongFunction<Workspace> bytesBeside) {
         this.definitions = definitions;
         this.clearance = clearance;
         this.context = context;
         this.proposer = proposer;
         this.acknowledgements = acknowledgements;
         this.kept = kept;
-        this.capacity = new Capacity(env, context.database(), kept, proposer);
+        this.capacity = new Capacity(env, context.database(), bytesBeside, proposer);
     }
 
     /** Answers a job that failed, or that has written what the source has no room for. Returns false otherwise. */
@@ -103,7 +103,7 @@ final class Committer {
     boolean commit(Submission submission, Job job, Guard guard) {
         List<TableDef> fences = fencesOf(job.workspace());
         for (TableDef table : fences) {
-            if (!guard.allowsFence(table)) {
+            if (!guard.allowsFence(submission, table)) {
                 return false;
             }
         }

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -32,30 +33,32 @@ final class KeptWorkspaces {
     private final Map<Submission.Owner, Workspace> valid = new LinkedHashMap<>();
     private final Map<Submission.Owner, SqlError> spoiled = new LinkedHashMap<>();
 
-    /** The transactions that insist, each with the end of its patience. */
-    private final Map<Submission.Owner, Timer> insisting = new LinkedHashMap<>();
+    private final Map<Submission.Owner, Insisting> insisting = new LinkedHashMap<>();
 
-    /** @param onYielded lets the commits that wait try again */
+    /** @param age see {@link LaneJob#age} */
+    private record Insisting(long age, Timer endOfPatience) {}
+
+    /** @param onYielded lets the commits that wait try again, later */
     KeptWorkspaces(Env env, Runnable onYielded) {
         this.env = env;
         this.onYielded = onYielded;
     }
 
-    void keep(Submission submission, Workspace workspace) {
+    void keep(Submission submission, Workspace workspace, long age) {
         Submission.Owner transaction = submission.transaction();
         valid.put(transaction, workspace);
         if (submission.insists()) {
             endInsisting(transaction);
-            insistUntil(transaction, env.nanoTime() + submission.run().patienceNanos());
+            insistUntil(transaction, age, env.nanoTime() + submission.run().patienceNanos());
         }
     }
 
-    private void insistUntil(Submission.Owner transaction, long endNanos) {
+    private void insistUntil(Submission.Owner transaction, long age, long endNanos) {
         long now = env.nanoTime();
         long left = Math.min(
                 endNanos - now, transaction.session().heardNanos() + WriterProtocol.LONGEST_SILENCE.toNanos() - now);
-        Runnable next = left > 0 ? () -> insistUntil(transaction, endNanos) : () -> giveWay(transaction);
-        insisting.put(transaction, env.schedule(Duration.ofNanos(Math.max(0, left)), next));
+        Runnable next = left > 0 ? () -> insistUntil(transaction, age, endNanos) : () -> giveWay(transaction);
+        insisting.put(transaction, new Insisting(age, env.schedule(Duration.ofNanos(Math.max(0, left)), next)));
     }
 
     /** Lets others' commits go ahead of the transaction, until its next request. */
@@ -64,8 +67,8 @@ final class KeptWorkspaces {
         onYielded.run();
     }
 
-    long byteSize() {
-        return valid.values().stream().mapToLong(Workspace::byteSize).sum();
+    void forEach(Consumer<Workspace> visitor) {
+        valid.values().forEach(visitor);
     }
 
     void forEachMap(Consumer<SpillingMap> visitor) {
@@ -93,40 +96,29 @@ final class KeptWorkspaces {
         spoiled.put(transaction, reason);
     }
 
-    /**
-     * Whether a commit must wait before it takes the lane, where it can't. Only its tables are known by then. So must one more
-     * that insists, or the two would spoil each other.
-     */
-    boolean holdsUp(Submission submission) {
-        Workspace own = valid.get(submission.transaction());
-        return (submission.commitsWrites() || submission.startsInsisting())
-                && anyInsists(
-                        submission,
-                        workspace ->
-                                workspace.usesAny(table -> submission.uses(table) || (own != null && own.uses(table))));
-    }
-
     /** Spoils the workspaces that this change touches. */
     void onChange(long tableId, Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
         if (!valid.isEmpty()) {
-            valid.entrySet().removeIf(kept -> {
-                boolean touched = kept.getValue().isTouchedBy(tableId, key, oldRow, newRow);
-                if (touched) {
-                    spoil(kept.getKey(), kept.getValue().conflictWith(tableId, newRow));
-                }
-                return touched;
-            });
+            spoil(kept -> kept.isTouchedBy(tableId, key, oldRow, newRow) ? kept.conflictWith(tableId, newRow) : null);
         }
     }
 
     /** Spoils the workspaces that have counted on from a table's last serial number. */
     void onNumbersUsed(long tableId) {
+        spoil(kept -> kept.usesNumbersOf(tableId) ? Job.CONFLICT : null);
+    }
+
+    /** Spoils the workspaces for which there is a reason. */
+    void spoil(Function<Workspace, @Nullable SqlError> reasons) {
         valid.entrySet().removeIf(kept -> {
-            boolean touched = kept.getValue().usesNumbersOf(tableId);
-            if (touched) {
-                spoil(kept.getKey(), Job.CONFLICT);
+            SqlError reason = reasons.apply(kept.getValue());
+            if (reason != null) {
+                spoil(kept.getKey(), reason);
+                if (insisting.containsKey(kept.getKey())) {
+                    giveWay(kept.getKey());
+                }
             }
-            return touched;
+            return reason != null;
         });
     }
 
@@ -135,28 +127,45 @@ final class KeptWorkspaces {
         spoiled.keySet().removeIf(which);
         for (Submission.Owner gone : insisting.keySet().stream().filter(which).toList()) {
             endInsisting(gone);
-            env.execute(onYielded);
+            onYielded.run();
         }
     }
 
-    /** Whether a request must wait for a transaction that insists, and whose workspace passes the test. Two that insist and have both begun don't wait for each other. */
-    boolean anyInsists(Submission other, Predicate<Workspace> test) {
+    /** The age of a request that goes on in a kept workspace. */
+    long ageOf(Submission next) {
+        Insisting since = insisting.get(next.transaction());
+        return since == null ? next.arrival() : since.age;
+    }
+
+    boolean insists(Workspace workspace) {
+        return insisting.keySet().stream().anyMatch(transaction -> workspace.equals(valid.get(transaction)));
+    }
+
+    /**
+     * The workspace of an earlier transaction that insists, if any passes the test. Two that insist and have both begun don't wait for each
+     * other.
+     */
+    @Nullable
+    Workspace insistingBefore(Submission other, long age, Predicate<Workspace> test) {
         if (insisting.isEmpty() || (other.insists() && !other.startsInsisting())) {
-            return false;
+            return null;
         }
-        for (Submission.Owner transaction : insisting.keySet()) {
-            Workspace workspace = valid.get(transaction);
-            if (workspace != null && !transaction.equals(other.transaction()) && test.test(workspace)) {
-                return true;
+        for (Map.Entry<Submission.Owner, Insisting> each : insisting.entrySet()) {
+            Workspace workspace = valid.get(each.getKey());
+            if (workspace != null
+                    && each.getValue().age < age
+                    && !each.getKey().equals(other.transaction())
+                    && test.test(workspace)) {
+                return workspace;
             }
         }
-        return false;
+        return null;
     }
 
     private void endInsisting(Submission.Owner transaction) {
-        Timer patience = insisting.remove(transaction);
-        if (patience != null) {
-            patience.cancel();
+        Insisting ended = insisting.remove(transaction);
+        if (ended != null) {
+            ended.endOfPatience.cancel();
         }
     }
 }

@@ -61,6 +61,10 @@ final class PieceLog {
         }
     }
 
+    boolean isNamed() {
+        return isNamed;
+    }
+
     boolean hasRoom() {
         int window = proposer.head() == headAtStart ? MAX_PIECES_WHEN_ALONE : MAX_PIECES_IN_FLIGHT;
         return (start != 0 || !isNamed) && inFlight < window;

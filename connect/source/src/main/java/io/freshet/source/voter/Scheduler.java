@@ -35,7 +35,7 @@ import java.util.function.Predicate;
 
 /**
  * Orders writers' requests. Nearly all run and commit at once, within a turn of the loop. Those that can't go to the
- * {@link Lane}, and those that would change what the lane's job has read or written wait until it has ended.
+ * {@link Lane}, and those that would change what a job there has read or written wait until it has ended.
  */
 final class Scheduler {
     private static final SqlError RESULT_LOST = new SqlError(
@@ -70,6 +70,7 @@ final class Scheduler {
     /** One object, so that a session waits with it once however many of its commits are parked. */
     private final Runnable retryParked = this::runParked;
 
+    private long arrivals;
     private boolean awaitingDisks;
     private boolean awaitingTurn;
 
@@ -89,7 +90,7 @@ final class Scheduler {
             proposer.propose(index);
         });
         long maxTransactionBytes = env.config().get(ClusterSetting.SOURCE_TRANSACTION_BYTES);
-        this.kept = new KeptWorkspaces(env, this::runParked);
+        this.kept = new KeptWorkspaces(env, this::releaseWaiters);
         this.fences = new Fences(env, database, this::isCommitting, this::runParked);
         this.definitions = new Definitions(database, proposer, fences::follow);
         this.context = new ExecutionContext(
@@ -99,17 +100,23 @@ final class Scheduler {
                 recentWrites,
                 advisor,
                 new ReturnedRows(maxTransactionBytes),
+                new ArrayList<>(),
                 maxTransactionBytes);
-        this.roomForRows = new RoomForRows(env, context.returned(), this::runParked);
+        this.roomForRows = new RoomForRows(env, context.returned(), this::releaseWaiters);
         this.env = env;
         this.proposer = proposer;
         this.slice = slice;
         this.continuity = continuity;
         this.clearance = new Clearance(database, proposer, this::runParked);
-        this.committer = new Committer(env, context, proposer, acknowledgements, kept, clearance, definitions);
+        this.committer = new Committer(
+                env, context, proposer, acknowledgements, kept, clearance, definitions, this::bytesBeside);
         this.preparations = new Preparations(env);
         this.lane = new Lane(
-                env, storage, context, proposer, committer, kept, preparations, this::holdBeforeLane, this::runParked);
+                env,
+                storage,
+                new PrimaryParts(context, proposer, committer, kept, preparations, roomForRows),
+                this::holdBeforeLane,
+                this::retry);
         this.archiver = new Archiver(env, database, proposer, definitions, lane::isCommitting);
     }
 
@@ -149,6 +156,10 @@ final class Scheduler {
     /** See {@link Fences#watch}. */
     Runnable watchFences(Consumer<TableDef> watcher) {
         return fences.watch(watcher);
+    }
+
+    long nextArrival() {
+        return ++arrivals;
     }
 
     Preparations preparations() {
@@ -281,7 +292,7 @@ final class Scheduler {
         if (holdAtFence(submission)) {
             return true;
         }
-        boolean waits = kept.holdsUp(submission) || (submission.returnsRows() && roomForRows.mustWait());
+        boolean waits = submission.returnsRows() && roomForRows.mustWait();
         if (waits) {
             parked.add(submission);
         }
@@ -324,8 +335,10 @@ final class Scheduler {
 
     private void commitAtOnce(Submission submission, Job job) {
         Permit verdict = committer.clear(submission, retryParked);
-        if (verdict == Permit.PENDING || (verdict == Permit.GRANTED && !committer.commit(submission, job, lane))) {
+        if (verdict == Permit.PENDING) {
             parked.add(submission);
+        } else if (verdict == Permit.GRANTED) {
+            committer.commit(submission, job, lane);
         }
     }
 
@@ -366,6 +379,19 @@ final class Scheduler {
                 }
             }
         }
+    }
+
+    private void releaseWaiters() {
+        lane.release();
+    }
+
+    private void retry(List<Submission> released) {
+        parked.addAll(0, released);
+        runParked();
+    }
+
+    private long bytesBeside(Workspace workspace) {
+        return lane.bytesBeside(workspace);
     }
 
     private boolean isCommitting(long table) {

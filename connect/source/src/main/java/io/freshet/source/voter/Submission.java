@@ -10,9 +10,14 @@ import io.freshet.source.log.Receipt;
 import io.freshet.source.wire.WriterProtocol;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 
-/** A writer's request, with its statements looked up. */
-record Submission(WriterSession session, WriterProtocol.Run run, List<Job.Call> calls) {
+/**
+ * A writer's request, with its statements looked up.
+ *
+ * @param arrival its place among this leadership's requests
+ */
+record Submission(WriterSession session, WriterProtocol.Run run, List<Job.Call> calls, long arrival) {
     private static final long MAX_RECEIPT_BYTES = 256 << 10;
 
     /** Names one transaction among those of all sessions. */
@@ -53,6 +58,14 @@ record Submission(WriterSession session, WriterProtocol.Run run, List<Job.Call> 
 
     boolean uses(long table) {
         return calls.stream().anyMatch(call -> call.statement().tableId() == table);
+    }
+
+    boolean usesAny(LongPredicate tables) {
+        return calls.stream().anyMatch(call -> tables.test(call.statement().tableId()));
+    }
+
+    boolean fences() {
+        return calls.stream().anyMatch(call -> call.statement().fencesFor() != null);
     }
 
     boolean fencesFor(long joint) {

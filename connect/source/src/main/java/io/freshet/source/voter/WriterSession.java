@@ -75,7 +75,8 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
             case WriterProtocol.Decide decide ->
                 scheduler.decide(decide, fate -> send(new WriterProtocol.Decided(decide.id(), fate)));
             case WriterProtocol.Tied tied -> scheduler.noteTied(tied);
-            case WriterProtocol.Run run -> submit(new Submission(this, run, resolve(run.steps())));
+            case WriterProtocol.Run run ->
+                submit(new Submission(this, run, resolve(run.steps()), scheduler.nextArrival()));
             case WriterProtocol.Answered answered -> scheduler.dropReceipts(writer(), answered);
             case WriterProtocol.Forget forget ->
                 scheduler.forget(new Submission.Owner(this, forget.transaction())::equals);

@@ -172,6 +172,7 @@ final class PreparedCommit {
             long start = cluster.env().nanoTime();
             io.freshet.source.Transaction transaction = cluster.writer(source()).begin();
             job.onCancel(transaction::cancel);
+            transaction.prepare(session.settings.prepare());
             transaction.askedBy(job.requester());
             transaction.commit(Collections.unmodifiableList(changes), result -> {
                 running = false;

@@ -36,6 +36,7 @@ public enum Setting {
     LAG_MS("freshet.lag_ms", "", true, null),
     LAST_COMMIT("freshet.last_commit", "", true, null),
     MIN_FRONTIER("freshet.min_frontier", "", false, text -> Frontier.parse(text).toString()),
+    PREPARE("freshet.prepare", "default", false, Values::boolOrDefault),
     PROGRESS_INTERVAL("freshet.progress_interval", "1000", false, text -> Long.toString(Values.millis(text))),
     /**
      * It frees what a forgotten transaction holds; that gain was not measured, and has no journal entry. It is off as in

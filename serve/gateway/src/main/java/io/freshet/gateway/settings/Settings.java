@@ -8,6 +8,7 @@ import io.freshet.expr.value.SessionZones;
 import io.freshet.gateway.limit.Claim;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.Property;
+import io.freshet.source.Prepare;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -281,6 +282,14 @@ public final class Settings implements AutoCloseable {
     public void noteChecked(String source) {
         uncheckedSources =
                 uncheckedSources.stream().filter(other -> !other.equals(source)).toList();
+    }
+
+    public Prepare prepare() {
+        return switch (get(Setting.PREPARE)) {
+            case "on" -> Prepare.ON;
+            case "off" -> Prepare.OFF;
+            default -> Prepare.DEFAULT;
+        };
     }
 
     public Duration progressInterval() {

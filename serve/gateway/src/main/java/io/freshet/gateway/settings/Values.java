@@ -68,6 +68,10 @@ final class Values {
         };
     }
 
+    static String boolOrDefault(String text) {
+        return text.equalsIgnoreCase("default") ? "default" : bool(text);
+    }
+
     static String synchronousCommit(String text) {
         String lower = text.toLowerCase(Locale.ROOT);
         return lower.matches("local|remote_write|remote_apply") ? lower : bool(text);

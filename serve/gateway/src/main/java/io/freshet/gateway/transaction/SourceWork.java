@@ -15,6 +15,7 @@ import io.freshet.gateway.query.MixedReads;
 import io.freshet.gateway.query.ReplicaReads;
 import io.freshet.gateway.query.SerialReads;
 import io.freshet.gateway.query.Snapshot;
+import io.freshet.gateway.settings.Settings;
 import io.freshet.plan.TableDef;
 import io.freshet.source.Operation;
 import io.freshet.source.TransactionResult;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 /** What one transaction does at the sources' primaries: writes to one of them, and reads of any. */
 public final class SourceWork {
     private final Cluster cluster;
+    private final Settings settings;
     private final Output output;
     private final Map<String, io.freshet.source.Transaction> open = new TreeMap<>();
     private @Nullable String target;
@@ -75,7 +77,8 @@ public final class SourceWork {
     private final Refusals refusals;
     private Duration patience = Duration.ZERO;
 
-    SourceWork(Cluster cluster, Output output) {
+    SourceWork(Cluster cluster, Settings settings, Output output) {
+        this.settings = settings;
         this.cluster = cluster;
         this.output = output;
         this.queue = new WriteQueue(output);
@@ -85,7 +88,7 @@ public final class SourceWork {
 
     /** The work of a separate transaction of the same session. */
     SourceWork another() {
-        return new SourceWork(cluster, output);
+        return new SourceWork(cluster, settings, output);
     }
 
     /** The source that the transaction writes to, if it has named one. */
@@ -327,6 +330,7 @@ public final class SourceWork {
         if (id != null) {
             transaction(target).identify(id);
         }
+        transaction(target).prepare(settings.prepare());
         if (tied) {
             transaction(target).countAsWrite();
         }

@@ -98,7 +98,7 @@ public final class Transaction implements ReadScope {
         this.cluster = cluster;
         this.user = user;
         this.settings = settings;
-        this.sources = new SourceWork(cluster, output);
+        this.sources = new SourceWork(cluster, settings, output);
         this.contested = contested;
         this.ownCommits = ownCommits;
         this.nowMicros = cluster.env().wallMicros();

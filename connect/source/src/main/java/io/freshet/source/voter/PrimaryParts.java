@@ -1,0 +1,12 @@
+package io.freshet.source.voter;
+
+import io.freshet.source.execute.ExecutionContext;
+
+/** The parts of one leadership that the {@link Lane}'s jobs work with. */
+record PrimaryParts(
+        ExecutionContext context,
+        Proposer proposer,
+        Committer committer,
+        KeptWorkspaces kept,
+        Preparations preparations,
+        RoomForRows roomForRows) {}
