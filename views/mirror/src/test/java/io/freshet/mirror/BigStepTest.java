@@ -2,8 +2,6 @@ package io.freshet.mirror;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.core.Frontier;
-import io.freshet.core.SqlState;
 import io.freshet.mirror.Oracle.Kind;
 import io.freshet.mirror.Oracle.Where;
 import io.freshet.plan.ViewDef;
@@ -14,7 +12,7 @@ import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Steps that change more than a store keeps. Every dispatcher also checks its rows at every frontier. */
+/** Steps that change more than a store keeps in memory. Every dispatcher also checks its rows at every frontier. */
 class BigStepTest {
     private static final long STEP_BYTES = 100_000;
 
@@ -30,17 +28,16 @@ class BigStepTest {
                 new Dispatcher(cluster, bulky, Where.key(1), Duration.ZERO).connect(2),
                 new Dispatcher(cluster, busy, Where.ALL, Duration.ZERO).connect(1));
         dispatchers.forEach(dispatcher -> cluster.sim.runUntil(dispatcher::isCurrent));
-        Frontier before = dispatchers.getFirst().moment().frontier();
-
+        Dispatcher late = new Dispatcher(cluster, bulky, Where.ALL, Duration.ZERO).connect(1);
+        cluster.sim.runUntil(late::isCurrent);
+        late.disconnect();
         cluster.runSeconds(8);
 
         dispatchers.forEach(dispatcher -> cluster.sim.runUntil(dispatcher::isCurrent));
         assertThat(dispatchers.getFirst().updates)
                 .filteredOn(update -> Batches.byteSize(update.changes()) > STEP_BYTES)
                 .hasSizeGreaterThan(4);
-        Dispatcher late = new Dispatcher(cluster, bulky, Where.ALL, Duration.ZERO).connect(1, before);
-        cluster.runSeconds(1);
-        assertThat(late.failure()).as("no store kept those steps").isEqualTo(SqlState.SNAPSHOT_TOO_OLD);
+        cluster.sim.runUntil(late.connect(1)::isCurrent);
     }
 
     @ParameterizedTest
@@ -57,7 +54,7 @@ class BigStepTest {
         cluster.runSeconds(1);
 
         assertThat(stalled.updates.stream().mapToLong(Update::heapBytes).sum()).isBetween(STEP_BYTES, 8L << 20);
-        assertThat(stalled.failure()).isEqualTo(SqlState.SNAPSHOT_TOO_OLD);
+        cluster.sim.runUntil(stalled::isCurrent);
     }
 
     private StoreCluster start(long memoryBytes) {

@@ -44,6 +44,7 @@ final class FakeWorker implements Node {
     private final Deque<Runnable> passes = new ArrayDeque<>();
     private Duration passTime = Duration.ZERO;
     private boolean late;
+    private boolean yieldsToForks;
     private Duration stepTime = Duration.ZERO;
     private long nextStepNanos;
 
@@ -103,6 +104,11 @@ final class FakeWorker implements Node {
         late = saysLate;
     }
 
+    /** From now on it leaves a big step to a run that has prepared it, for as long as that is heard of. */
+    void yieldToForks() {
+        yieldsToForks = true;
+    }
+
     int passesLeft() {
         return passes.size();
     }
@@ -139,7 +145,7 @@ final class FakeWorker implements Node {
                 continue;
             }
             Moment next = computed == null ? cluster.latest() : cluster.after(computed);
-            if (next == null) {
+            if (next == null || (computed != null && waitsForFork(next))) {
                 return;
             }
             nextStepNanos = env.nanoTime() + stepTime.toNanos();
@@ -151,6 +157,12 @@ final class FakeWorker implements Node {
                 deliver(next);
             }
         }
+    }
+
+    private boolean waitsForFork(Moment next) {
+        return yieldsToForks
+                && StoreCluster.position(next) >= FakeShadow.nextSeal(position())
+                && publisher.othersFork().isPresent();
     }
 
     private void planPasses(Moment next) {

@@ -9,7 +9,9 @@ import io.freshet.core.SqlState;
 import io.freshet.mirror.Oracle.Kind;
 import io.freshet.mirror.Oracle.Where;
 import io.freshet.plan.ViewDef;
+import io.freshet.runtime.Node;
 import io.freshet.sim.FaultInjector;
+import io.freshet.sim.SimNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,6 +31,7 @@ class RandomFaultsTest {
     private StoreCluster cluster;
     private RandomGenerator random;
     private int readsChecked;
+    private boolean hasShadow;
 
     static LongStream seeds() {
         long first = Long.getLong("firstSeed", 1);
@@ -49,18 +52,61 @@ class RandomFaultsTest {
         survive();
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void andWhileAShadowPreparesTheBigSteps(long seed) {
+        start(seed, 2 + (int) (seed % 3));
+        cluster.startShadow(4, views.subList(0, 5));
+        hasShadow = true;
+        survive();
+
+        double before = cluster.switches();
+        cluster.sim.node("worker-1").instance(FakeWorker.class).yieldToForks();
+        cluster.sim.node("worker-2").instance(FakeWorker.class).yieldToForks();
+        cluster.sim.runUntil(() -> cluster.switches() > before);
+        catchUp();
+    }
+
+    private void disturbTheShadow() {
+        SimNode worker = cluster.sim.node("worker-" + (1 + random.nextInt(4)));
+        Node node = worker.isRunning() ? worker.instance(Node.class) : null;
+        if (node instanceof FakeWorker other) {
+            other.yieldToForks();
+            other.streamBigSteps(Duration.ofMillis(random.nextInt(2) * 10L), false);
+        } else if (node instanceof FakeShadow shadow) {
+            shadow.setLeap(1 + random.nextInt(8));
+            shadow.setComputing(random.nextInt(5) > 0);
+            if (random.nextInt(8) == 0) {
+                shadow.abort();
+            }
+        }
+    }
+
     private void survive() {
         List<String> victims = new ArrayList<>(cluster.stores());
         victims.addAll(cluster.gateways());
         victims.addAll(List.of("worker-1", "worker-2", "worker-3"));
+        if (hasShadow) {
+            victims.add("worker-4");
+        }
         FaultInjector faults = new FaultInjector(cluster.sim, victims, List.of("admin"));
         faults.start(Duration.ofMillis(500));
         for (int i = 0; i < 600; i++) {
             act();
+            if (hasShadow && i % 4 == 0) {
+                disturbTheShadow();
+            }
             cluster.sim.runFor(StoreCluster.STEP);
         }
         faults.stop();
+        if (hasShadow) {
+            cluster.sim.node("worker-4").instance(FakeShadow.class).setComputing(true);
+        }
         cluster.setWriting(true);
+        catchUp();
+    }
+
+    private void catchUp() {
 
         for (Dispatcher dispatcher : dispatchers) {
             dispatcher.setReading(true);

@@ -100,6 +100,14 @@ final class StoreCluster {
         return metrics.get(store);
     }
 
+    /** How many forks the present processes of the stores have switched as leaders. */
+    double switches() {
+        return metrics.values().stream()
+                .mapToDouble(store -> store.counter("freshet.store.forks", "event", "switched")
+                        .count())
+                .sum();
+    }
+
     void declare(List<ViewDef> views) {
         long version = ++catalogVersion;
         // Only forwarding needs a catalog.
@@ -115,6 +123,10 @@ final class StoreCluster {
 
     FakeWorker startWorker(int number, List<ViewDef> views, long rank) {
         return sim.node("worker-" + number).start(env -> new FakeWorker(env, this, views, rank));
+    }
+
+    FakeShadow startShadow(int number, List<ViewDef> views) {
+        return sim.node("worker-" + number).start(env -> new FakeShadow(env, this, views));
     }
 
     /** While this is off, moments keep coming but the source's position stands still. */

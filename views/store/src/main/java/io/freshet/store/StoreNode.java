@@ -18,6 +18,7 @@ import io.freshet.store.protocol.Publishing;
 import io.freshet.store.protocol.Result;
 import io.freshet.store.serve.Leadership;
 import io.freshet.store.shard.AppliedStep;
+import io.freshet.store.shard.DifferenceKeeper;
 import io.freshet.store.shard.History;
 import io.freshet.store.shard.HistoryFiles;
 import io.freshet.store.shard.Shard;
@@ -40,7 +41,12 @@ public final class StoreNode implements Node {
     private final Counter stagedPieces;
     private final List<String> restoreMarks;
     private final ReplicatedGroup<Result> group;
+    private final DifferenceKeeper keeper;
     private Shard shard;
+
+    /** The checkpoint that is being loaded. */
+    private @Nullable ShardLoader loading;
+
     private @Nullable Leadership leadership;
 
     private StoreNode(Env env) {
@@ -52,6 +58,11 @@ public final class StoreNode implements Node {
         RestoreMarks.forkHistory(env.disk());
         this.restoreMarks = RestoreMarks.read(env.disk());
         this.shard = new Shard(limits, machine);
+        this.keeper = new DifferenceKeeper(env, () -> loading == null ? shard : loading.shard(), view -> {
+            if (leadership != null) {
+                leadership.onForkGrown(view);
+            }
+        });
         this.group = ReplicatedGroup.start(env, machine);
     }
 
@@ -71,6 +82,8 @@ public final class StoreNode implements Node {
 
     private void serve() {
         new HistoryFiles(env, () -> shard).start();
+        keeper.start();
+        env.metrics().gauge("freshet.store.difference.bytes", this, node -> node.shard.differenceBytes());
         group.serve(Publishing.PROTOCOL, link -> leadership().acceptPublisher(link));
         group.serve(Feed.PROTOCOL, link -> leadership().acceptMirror(link));
         group.serve(Administration.CONTROL, link -> leadership().acceptController(link));
@@ -99,7 +112,9 @@ public final class StoreNode implements Node {
     private final class Machine implements StateMachine<Result>, ShardListener {
         @Override
         public Result apply(byte[] command) {
-            return shard.apply(LogEntry.decode(command));
+            Result result = shard.apply(LogEntry.decode(command));
+            keeper.work();
+            return result;
         }
 
         @Override
@@ -117,6 +132,7 @@ public final class StoreNode implements Node {
             // The old state is of no more use, and its memory is.
             shard = new Shard(limits, this);
             ShardLoader loader = new ShardLoader(limits, this);
+            loading = loader;
             return new Restore() {
                 @Override
                 public void open(List<DiskMap> maps) {
@@ -131,18 +147,20 @@ public final class StoreNode implements Node {
                 @Override
                 public void accept(byte[] piece) {
                     loader.accept(piece);
+                    keeper.work();
                 }
 
                 @Override
                 public void finish() {
                     shard = loader.shard();
+                    loading = null;
                 }
             };
         }
 
         @Override
         public void onLeadershipGained(long term) {
-            leadership = new Leadership(env, group, shard, restoreMarks);
+            leadership = new Leadership(env, group, shard, keeper, restoreMarks);
         }
 
         @Override
@@ -152,10 +170,17 @@ public final class StoreNode implements Node {
         }
 
         @Override
-        public void onStep(AppliedStep step, List<StoredView> unkept) {
+        public void onFork(ForkEvent event, Collection<StoredView> views) {
+            if (leadership != null) {
+                leadership.onFork(event, views);
+            }
+        }
+
+        @Override
+        public void onStep(AppliedStep step) {
             steps.increment();
             if (leadership != null) {
-                leadership.onStep(step, unkept);
+                leadership.onStep(step);
             }
         }
 

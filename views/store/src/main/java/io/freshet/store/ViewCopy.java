@@ -85,7 +85,7 @@ final class ViewCopy {
                         end(true);
                     }
                 }
-                case Feed.Step _, Feed.Paused _ -> {}
+                case Feed.Step _, Feed.Paused _, Feed.Ahead _ -> {}
             }
         }
 

@@ -27,6 +27,10 @@ public record Changes(List<RowBatch> batches, List<RowCounts> bags, List<Run> ru
         return bag.byteSize() == 0 ? NONE : new Changes(List.of(), List.of(bag.image()), List.of());
     }
 
+    public boolean isEmpty() {
+        return batches.isEmpty() && bags.isEmpty() && runs.isEmpty();
+    }
+
     public Changes plus(Changes other) {
         return new Changes(join(batches, other.batches), join(bags, other.bags), join(runs, other.runs));
     }

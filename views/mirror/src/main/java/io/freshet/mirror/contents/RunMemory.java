@@ -79,6 +79,12 @@ public final class RunMemory {
         return heapBytes <= limitBytes + limitBytes / 2 || (!isSpilling && reservedBytes == 0);
     }
 
+    /** Whether rows that nobody awaits yet may be added: there is a thread to sort them, and they would not make others wait for the disk. */
+    public boolean hasRoomToSpare() {
+        return running.getOrDefault(Work.SORT, 0) < mostAtOnce
+                && (heapBytes <= limitBytes + limitBytes / 8 || (!isSpilling && reservedBytes == 0));
+    }
+
     /** Runs the action once there is room, which may be at once. */
     public void whenRoom(Runnable action) {
         if (hasRoom()) {

@@ -1,5 +1,6 @@
 package io.freshet.mirror.contents;
 
+import io.freshet.core.Check;
 import io.freshet.core.row.RowBatch;
 import io.freshet.mirror.runs.IndexKey;
 import io.freshet.mirror.runs.Run;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One view's rows, as a few runs and the changes that are not sorted yet. A change is only appended. Changes become a run when some
@@ -21,7 +23,7 @@ import java.util.stream.Stream;
  */
 final class RunSet {
     /** So much is sorted or merged on the loop, in about a millisecond. */
-    private static final long LIGHT_BYTES = 256 << 10;
+    static final long LIGHT_BYTES = 256 << 10;
 
     /** Changes gather until they have the view's size, within these bounds, or until a read needs them sorted. */
     private static final long LEAST_SORTED_BYTES = 4 << 10;
@@ -50,6 +52,9 @@ final class RunSet {
     private List<Run> runs = List.of();
 
     private List<IndexKey> keys;
+
+    /** Where its runs have gone, and with them the results of the work that was under way. */
+    private @Nullable RunSet heir;
 
     private long sortingBytes;
     private long rowBytes;
@@ -82,15 +87,61 @@ final class RunSet {
         }
         unsorted.add(changes);
         quietTicks = 0;
-        // Not at once, since subscribers get the changes first.
-        if (!isTidyDue && unsorted.byteSize() > (moreFollow ? memory.sortedBytes() : gatheredBytes())) {
+        if (unsorted.byteSize() > (moreFollow ? loadedBytes() : gatheredBytes())) {
+            tidySoon();
+        }
+        memory.noteAdded(changes.byteSize());
+    }
+
+    /** Not at once, since subscribers get the changes first. */
+    private void tidySoon() {
+        if (!isTidyDue) {
             isTidyDue = true;
             env.schedule(Duration.ZERO, () -> {
                 isTidyDue = false;
                 tidy();
             });
         }
-        memory.noteAdded(changes.byteSize());
+    }
+
+    /** Adds runs that others may have too. */
+    void addRuns(List<Run> more) {
+        if (!more.isEmpty()) {
+            setRuns(Stream.concat(runs.stream(), more.stream()).toList());
+            quietTicks = 0;
+            tidySoon();
+        }
+    }
+
+    /** Takes over the runs of a set that {@linkplain #isSorted is sorted}, and leaves it empty. It reads no row. */
+    void absorb(RunSet other) {
+        Check.that(other.isSorted(), "a set with %d unsorted bytes was absorbed", other.byteSize() - other.rowBytes);
+        reserved.addAll(other.reserved);
+        addRuns(other.runs);
+        other.reserved.clear();
+        other.setRuns(List.of());
+        other.heir = this;
+    }
+
+    /** Whether all its rows are in runs. */
+    boolean isSorted() {
+        return unsorted.byteSize() == 0 && sorting.isEmpty();
+    }
+
+    /** Whether the loop can add it all up. */
+    boolean isLight() {
+        return byteSize() <= LIGHT_BYTES;
+    }
+
+    /** Changes that add up to all its rows. */
+    Changes all() {
+        List<RowBatch> loose = new ArrayList<>(unsorted.all());
+        sorting.values().forEach(loose::addAll);
+        return new Changes(loose, List.of(), runs);
+    }
+
+    List<IndexKey> keys() {
+        return keys;
     }
 
     /** Keeps just these indexes, and builds the new ones. */
@@ -225,6 +276,10 @@ final class RunSet {
 
     /** There is no room for it. Its rows are still right, but no more work is done on them. */
     void giveUp() {
+        if (heir != null) {
+            heir.giveUp();
+            return;
+        }
         isGivenUp = true;
         onProgress.run();
     }
@@ -239,6 +294,10 @@ final class RunSet {
 
     /** Takes the result of work on another thread. */
     void replace(List<Run> inputs, Run result) {
+        if (heir != null) {
+            heir.replace(inputs, result);
+            return;
+        }
         inputs.forEach(reserved::remove);
         install(inputs, result.keeping(keys));
         tidy();
@@ -249,6 +308,11 @@ final class RunSet {
         isReleasing = releases;
         onProgress.run();
         isReleasing = false;
+    }
+
+    /** How much gathers while many more rows follow. Whoever waits for the last of them waits for this much to be sorted. */
+    private long loadedBytes() {
+        return Math.min(memory.sortedBytes(), Math.max(2 * LIGHT_BYTES, rowBytes / 8));
     }
 
     private long gatheredBytes() {
@@ -299,6 +363,11 @@ final class RunSet {
         if (result.size() > 0) {
             next.add(result);
         }
+        setRuns(next);
+    }
+
+    private void setRuns(List<Run> all) {
+        List<Run> next = new ArrayList<>(all);
         next.sort(Comparator.comparingLong(Run::rowBytes).reversed());
         runs = next;
         rowBytes = next.stream().mapToLong(Run::rowBytes).sum();

@@ -34,7 +34,7 @@ final class Terms {
         this.space = space;
         this.sortedBytes = space.sortedBytes();
         this.runs = new ArrayList<>(query.added().runs());
-        query.removed().runs().forEach(run -> runs.add(run.negated()));
+        query.removed().runs().forEach(run -> runs.add(indexed(run).negated()));
         Effort.spend(2 * (query.added().looseBytes() + query.removed().looseBytes()));
         take(query.added().loose(), 1);
         take(query.removed().loose(), -1);
@@ -78,6 +78,15 @@ final class Terms {
                 sortLoose();
             }
         }
+    }
+
+    /** The runs of a past step have the indexes that the view had then. */
+    private Run indexed(Run run) {
+        if (keys.stream().allMatch(run::has)) {
+            return run;
+        }
+        Effort.spend(run.rowBytes());
+        return Run.merge(List.of(run), keys, space);
     }
 
     private void sortLoose() {

@@ -2,6 +2,7 @@ package io.freshet.mirror.contents;
 
 import io.freshet.core.SqlError;
 import io.freshet.core.row.RowBatch;
+import io.freshet.core.storage.RowMapView;
 import io.freshet.expr.Expr;
 import io.freshet.mirror.runs.Run;
 import io.freshet.plan.IndexDef;
@@ -11,14 +12,20 @@ import io.freshet.plan.read.AccessPath;
 import io.freshet.plan.read.Indexes;
 import io.freshet.plan.read.Wanted;
 import io.freshet.runtime.Env;
+import io.freshet.store.rows.Batches;
+import io.freshet.store.rows.Pieces;
 import io.freshet.store.rows.RowBag;
+import io.freshet.store.rows.RowSum;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** A view's rows and errors. The rows are kept once, however many indexes they have, on the heap or in files. */
+/**
+ * A view's rows and errors, or a sum of changes to them. The rows are kept once, however many indexes they have, on the heap or in
+ * files.
+ */
 public final class ViewContents {
     private final Env env;
     private final RunSet rows;
@@ -43,7 +50,7 @@ public final class ViewContents {
         this.indexes = new ViewIndexes(env, rows, columns);
     }
 
-    /** Adds a piece of the snapshot that the contents start from. */
+    /** Adds one of many pieces, of a snapshot or a difference, that nobody reads before the last. */
     public void load(RowBatch piece) {
         rows.add(takeErrors(piece), true);
     }
@@ -51,6 +58,65 @@ public final class ViewContents {
     /** Adds changes, however many. They can be read at once, and are sorted and indexed later. */
     public void add(RowBatch changes) {
         rows.add(takeErrors(changes), false);
+    }
+
+    /** Adds changes without reading the rows of their runs. */
+    public void add(Changes changes) {
+        Pieces<RowBatch> loose = changes.loose();
+        for (RowBatch batch = loose.next(); batch != null; batch = loose.next()) {
+            add(batch);
+        }
+        rows.addRuns(changes.runs());
+    }
+
+    /**
+     * Adds a difference that {@linkplain #sortAll is sorted}, by joining the two lists of runs. The difference is left empty.
+     *
+     * @return what it held
+     */
+    public Changes absorb(ViewContents difference) {
+        Changes changes = difference.all();
+        changes.batches().forEach(errors::add);
+        rows.absorb(difference.rows);
+        return changes;
+    }
+
+    /** Says whether every row is in a run. If not, they are being sorted, and that is told as progress. */
+    public boolean sortAll() {
+        rows.sortAll();
+        return rows.isSorted();
+    }
+
+    /** Whether more is unsorted than the loop may sort. */
+    public boolean hasMuchUnsorted() {
+        return rows.unsortedBytes() > RunSet.LIGHT_BYTES;
+    }
+
+    /** Changes that add up to all its rows and errors. They have no bags. */
+    public Changes all() {
+        return errors.byteSize() == 0
+                ? rows.all()
+                : rows.all().plus(Changes.of(errors.snapshot().toList()));
+    }
+
+    /** Each of its rows and errors once, if they are so few that the loop can add them up. */
+    public @Nullable List<RowBatch> addedUpIfLight() {
+        if (!rows.isLight()) {
+            return null;
+        }
+        Changes all = all();
+        Batches sorted = new Batches();
+        if (!all.runs().isEmpty()) {
+            Run.scan(all.runs(), 0, RowMapView.END, sorted::add);
+        }
+        return RowSum.of(all.plus(Changes.of(sorted.take())).batches());
+    }
+
+    /** Keeps the indexes that the view has now, so that its reads can use these runs beside its own. */
+    public void indexLike(ViewContents view) {
+        if (!rows.keys().equals(view.rows.keys())) {
+            rows.index(view.rows.keys());
+        }
     }
 
     /** One of the errors that the view's query gives, or null if it gives rows. */

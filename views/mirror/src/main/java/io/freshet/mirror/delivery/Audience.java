@@ -5,6 +5,7 @@ import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.core.row.RowBatch;
 import io.freshet.mirror.Update;
+import io.freshet.mirror.contents.Changes;
 import io.freshet.mirror.contents.Filter;
 import io.freshet.mirror.contents.KeyColumns;
 import io.freshet.mirror.contents.Query;
@@ -24,8 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The subscribers of one view. A step costs its changed rows and the subscribers it is sent to, not the others. */
 final class Audience implements Watcher {
-    /** Each looks at every row, so with more it would cost more than it saves. */
-    private static final int MOST_NARROWING_ROUTERS = 4;
 
     private final Env env;
     private final FollowedView view;
@@ -45,7 +44,6 @@ final class Audience implements Watcher {
     /** The last step that its subscribers have been sent, unless they are slowed. */
     private volatile @Nullable Moment published;
 
-    private long topicsOpened;
     private @Nullable Moment quietMoment;
     private Mailbox.@Nullable Entry quiet;
 
@@ -128,28 +126,18 @@ final class Audience implements Watcher {
     }
 
     @Override
-    public RowBatch narrow(RowBatch changes) {
-        if (!slowLane.isEmpty()
-                || routers.size() > MOST_NARROWING_ROUTERS
-                || routers.keySet().stream().anyMatch(KeyColumns::isEmpty)) {
-            return changes;
+    public void onBigStep(Changes difference, Moment moment) {
+        firstUpdates.clear();
+        SqlError error = view.contents().error();
+        if (error != null) {
+            onDropped(error);
+            return;
         }
-        Router[] all = routers.values().toArray(Router[]::new);
-        RowBatch.Builder kept = RowBatch.builder();
-        for (RowBatch.Cursor row = changes.cursor(); all.length > 0 && row.next(); ) {
-            for (Router router : all) {
-                if (router.hasTopicFor(row)) {
-                    kept.add(row);
-                    break;
-                }
-            }
+        slowLane.release();
+        for (Topic topic : List.copyOf(topics.values())) {
+            SharedAnswer.send(env, new Query(topic.filter(), difference, Changes.NONE), moment, topic.subscribers());
         }
-        return kept.size() > changes.size() / 2 ? changes : kept.build();
-    }
-
-    @Override
-    public long breadth() {
-        return topicsOpened;
+        published = moment;
     }
 
     @Override
@@ -235,7 +223,7 @@ final class Audience implements Watcher {
     }
 
     private Topic openTopic(Filter filter) {
-        topicsOpened++;
+
         Topic topic = new Topic(filter);
         routers.computeIfAbsent(filter.keyColumns(), Router::new).add(topic);
         return topic;

@@ -65,10 +65,6 @@ final class Router {
         });
     }
 
-    boolean hasTopicFor(RowBatch.Cursor row) {
-        return routeOf(row) != null;
-    }
-
     private @Nullable Route routeOf(RowBatch.Cursor row) {
         return ErrorRows.isError(row) ? null : byKey.get(columns.keyOf(row, scratch));
     }

@@ -2,11 +2,11 @@ package io.freshet.mirror.follow;
 
 import io.freshet.core.Frontier;
 import io.freshet.mirror.contents.Changes;
-import io.freshet.storage.SpillingMap;
-import io.freshet.store.rows.RowBag;
+import io.freshet.mirror.contents.ViewContents;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Recalled steps for which a view's history has no room. They are added up between the frontiers that are waited for, and can spill. */
@@ -16,12 +16,15 @@ final class RecalledSums {
     /** The latest is first. */
     private final List<Stretch> stretches = new ArrayList<>();
 
-    private RowBag open = new RowBag();
+    private final Supplier<ViewContents> emptySum;
+    private ViewContents open;
     private Frontier reached;
 
-    private record Stretch(Frontier from, RowBag changes) {}
+    private record Stretch(Frontier from, ViewContents changes) {}
 
-    RecalledSums(Frontier end) {
+    RecalledSums(Frontier end, Supplier<ViewContents> emptySum) {
+        this.emptySum = emptySum;
+        this.open = emptySum.get();
         this.end = end;
         this.reached = end;
     }
@@ -33,11 +36,11 @@ final class RecalledSums {
     /** Adds a step, if it is the one before those that are here. */
     void prepend(ViewStep step, boolean isAwaited) {
         if (step.to().frontier().equals(reached)) {
-            step.changes().forEach(open::add);
+            open.add(step.changes());
             reached = step.from();
             if (isAwaited) {
                 stretches.add(new Stretch(reached, open));
-                open = new RowBag();
+                open = emptySum.get();
             }
         }
     }
@@ -48,15 +51,14 @@ final class RecalledSums {
         for (int last = 0; last < stretches.size(); last++) {
             if (stretches.get(last).from.equals(frontier)) {
                 return stretches.subList(0, last + 1).stream()
-                        .map(stretch -> Changes.of(stretch.changes))
+                        .map(stretch -> stretch.changes.all())
                         .reduce(Changes.NONE, Changes::plus);
             }
         }
         return null;
     }
 
-    void forEachMap(Consumer<SpillingMap> visitor) {
-        stretches.forEach(stretch -> stretch.changes.forEachMap(visitor));
-        open.forEachMap(visitor);
+    Stream<ViewContents> contents() {
+        return Stream.concat(stretches.stream().map(Stretch::changes), Stream.of(open));
     }
 }

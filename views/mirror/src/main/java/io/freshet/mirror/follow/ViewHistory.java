@@ -4,16 +4,15 @@ import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.row.RowBatch;
 import io.freshet.mirror.contents.Changes;
-import io.freshet.storage.SpillingMap;
-import io.freshet.store.rows.Batches;
-import io.freshet.store.rows.Pieces;
-import io.freshet.store.rows.RowBag;
+import io.freshet.mirror.contents.ViewContents;
+import io.freshet.mirror.runs.Run;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +23,7 @@ final class ViewHistory {
     private static final long KEPT_MICROS = TimeUnit.SECONDS.toMicros(4);
 
     private final Pins pins;
+    private final Supplier<ViewContents> emptySum;
     private final Deque<ViewStep> steps = new ArrayDeque<>();
     private final List<Anchor> anchors = new ArrayList<>();
     private Frontier current;
@@ -34,9 +34,10 @@ final class ViewHistory {
     private @Nullable RecalledSums sums;
 
     /** The sum of the changes from a pinned frontier to the next anchor. */
-    private record Anchor(Frontier from, RowBag changes) {}
+    private record Anchor(Frontier from, ViewContents changes) {}
 
-    ViewHistory(Pins pins, Frontier start) {
+    ViewHistory(Pins pins, Frontier start, Supplier<ViewContents> emptySum) {
+        this.emptySum = emptySum;
         this.pins = pins;
         this.current = start;
         this.anchoredTo = start;
@@ -52,11 +53,9 @@ final class ViewHistory {
         return byteSize;
     }
 
-    void forEachMap(Consumer<SpillingMap> visitor) {
-        anchors.forEach(anchor -> anchor.changes.forEachMap(visitor));
-        if (sums != null) {
-            sums.forEachMap(visitor);
-        }
+    /** What it has added up. */
+    Stream<ViewContents> sums() {
+        return Stream.concat(anchors.stream().map(Anchor::changes), sums == null ? Stream.empty() : sums.contents());
     }
 
     boolean isPinned() {
@@ -66,7 +65,7 @@ final class ViewHistory {
     void append(ViewStep step) {
         if (step.movesFrontier()) {
             steps.addLast(step);
-            byteSize += Batches.byteSize(step.changes());
+            byteSize += step.byteSize();
             current = step.to().frontier();
         }
     }
@@ -79,10 +78,10 @@ final class ViewHistory {
         if (sums == null && step.to().frontier().equals(oldest())) {
             if (byteSize <= maxBytes) {
                 steps.addFirst(step);
-                byteSize += Batches.byteSize(step.changes());
+                byteSize += step.byteSize();
                 return;
             }
-            sums = new RecalledSums(oldest());
+            sums = new RecalledSums(oldest(), emptySum);
         }
         if (sums != null) {
             sums.prepend(step, isAwaited);
@@ -103,11 +102,13 @@ final class ViewHistory {
             Changes summed = sinceSum(frontier);
             return summed != null ? summed : sinceAnchor(frontier);
         }
-        List<RowBatch> changes = new ArrayList<>();
+        List<RowBatch> batches = new ArrayList<>();
+        List<Run> runs = new ArrayList<>(0);
         for (ViewStep step : steps.reversed()) {
-            changes.addAll(step.changes());
+            batches.addAll(step.changes().batches());
+            runs.addAll(step.changes().runs());
             if (step.from().equals(frontier)) {
-                return Changes.of(changes);
+                return new Changes(batches, List.of(), runs);
             }
         }
         return null;
@@ -119,7 +120,7 @@ final class ViewHistory {
         List<Past.Step> later = new ArrayList<>();
         for (ViewStep step : frontier.equals(current) ? List.<ViewStep>of() : steps.reversed()) {
             if (!step.changes().isEmpty()) {
-                later.add(new Past.Step(step.to(), Changes.of(step.changes())));
+                later.add(new Past.Step(step.to(), step.changes()));
             }
             if (step.from().equals(frontier)) {
                 return later.reversed();
@@ -134,7 +135,7 @@ final class ViewHistory {
         while (!steps.isEmpty()
                 && (byteSize > maxBytes
                         || (live && now.tickMicros() - steps.getFirst().to().tickMicros() > KEPT_MICROS))) {
-            byteSize -= Batches.byteSize(steps.getFirst().changes());
+            byteSize -= steps.getFirst().byteSize();
             retire(steps.removeFirst());
         }
         while (!anchors.isEmpty() && !pins.holds(anchors.getFirst().from, now)) {
@@ -154,7 +155,7 @@ final class ViewHistory {
     private @Nullable Changes sinceAnchor(Frontier frontier) {
         Changes changes = anchors.isEmpty() || frontier.equals(anchoredTo) ? null : since(anchoredTo);
         for (int i = anchors.size() - 1; i >= 0 && changes != null; i--) {
-            changes = changes.plus(Changes.of(anchors.get(i).changes));
+            changes = changes.plus(anchors.get(i).changes.all());
             if (anchors.get(i).from.equals(frontier)) {
                 return changes;
             }
@@ -169,10 +170,10 @@ final class ViewHistory {
         }
         if (pins.holds(step.from(), step.to())) {
             mergeUnpinned(step.to());
-            anchors.add(new Anchor(step.from(), new RowBag()));
+            anchors.add(new Anchor(step.from(), emptySum.get()));
         }
         if (!anchors.isEmpty()) {
-            step.changes().forEach(anchors.getLast().changes::add);
+            anchors.getLast().changes.add(step.changes());
             anchoredTo = step.to().frontier();
         }
     }
@@ -180,10 +181,7 @@ final class ViewHistory {
     private void mergeUnpinned(Moment later) {
         for (int i = anchors.size() - 1; i > 0; i--) {
             if (!pins.holds(anchors.get(i).from, later)) {
-                Pieces<RowBatch> merged = anchors.remove(i).changes.snapshot();
-                for (RowBatch rows = merged.next(); rows != null; rows = merged.next()) {
-                    anchors.get(i - 1).changes.add(rows);
-                }
+                anchors.get(i - 1).changes.add(anchors.remove(i).changes.all());
             }
         }
     }

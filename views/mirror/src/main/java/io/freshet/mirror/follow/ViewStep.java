@@ -2,12 +2,25 @@ package io.freshet.mirror.follow;
 
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
-import io.freshet.core.row.RowBatch;
-import java.util.List;
+import io.freshet.mirror.contents.Changes;
+import io.freshet.mirror.runs.Run;
+import io.freshet.store.rows.Batches;
 
 /** One step of one view. The views that a step leaves alone share one instance. */
-record ViewStep(Frontier from, Moment to, List<RowBatch> changes, boolean movesFrontier) {
-    ViewStep(Frontier from, Moment to, List<RowBatch> changes) {
+record ViewStep(Frontier from, Moment to, Changes changes, boolean movesFrontier) {
+    /** The view's contents have the same runs, until they merge them. */
+    private static final int SHARED_RUNS_DISCOUNT = 4;
+
+    ViewStep(Frontier from, Moment to, Changes changes) {
         this(from, to, changes, !from.equals(to.frontier()));
+    }
+
+    /** About what keeping it costs the heap. */
+    long byteSize() {
+        long bytes = Batches.byteSize(changes.batches());
+        for (Run run : changes.runs()) {
+            bytes += run.heapBytes() / SHARED_RUNS_DISCOUNT;
+        }
+        return bytes;
     }
 }

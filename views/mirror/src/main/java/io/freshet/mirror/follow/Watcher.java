@@ -3,6 +3,7 @@ package io.freshet.mirror.follow;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.core.row.RowBatch;
+import io.freshet.mirror.contents.Changes;
 import io.freshet.mirror.contents.ViewContents;
 
 /** Hears every change to a followed view. */
@@ -10,13 +11,14 @@ public interface Watcher {
     /** Part of the next step. It counts only once {@link #onAdvanced} follows. */
     void onChanges(RowBatch changes);
 
-    /** Of these changes, at least those that it would do anything with. It takes no note of them. */
-    RowBatch narrow(RowBatch changes);
-
-    /** Changes whenever {@link #narrow} might keep a row that it did not before. */
-    long breadth();
-
     void onAdvanced(Moment moment, boolean newFrontier);
+
+    /**
+     * The view has taken a step that is too big to go through row by row. It comes in place of {@link #onChanges} and {@link #onAdvanced}.
+     *
+     * @param difference in sorted runs, which have the view's indexes
+     */
+    void onBigStep(Changes difference, Moment moment);
 
     /** The rest of the step was lost with its session. It will come again from the start. */
     void onInterrupted();

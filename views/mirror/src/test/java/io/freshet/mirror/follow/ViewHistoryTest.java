@@ -6,8 +6,17 @@ import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
+import io.freshet.expr.Exprs;
 import io.freshet.mirror.contents.Changes;
-import io.freshet.store.rows.Pieces;
+import io.freshet.mirror.contents.Filter;
+import io.freshet.mirror.contents.KeyColumns;
+import io.freshet.mirror.contents.RunMemory;
+import io.freshet.mirror.contents.ViewContents;
+import io.freshet.plan.Plan;
+import io.freshet.plan.ViewDef;
+import io.freshet.runtime.Env;
+import io.freshet.sim.SimClusters;
+import io.freshet.sim.Simulation;
 import io.freshet.store.rows.RowBag;
 import java.util.List;
 import java.util.Objects;
@@ -21,7 +30,14 @@ class ViewHistoryTest {
     @Test
     void recalledStepsWithNoRoomAreAddedUpForThoseWhoWait() {
         List<Long> awaited = List.of(1L, 400L, HEAD - 1);
-        ViewHistory history = new ViewHistory(new Pins(), at(HEAD));
+        Env env = new Simulation(1, SimClusters.of(List.of(), 1, 1, 1)).tool("gateway");
+        RunMemory memory = new RunMemory(env, 1 << 30, List::of);
+        KeyColumns none = Filter.compile(
+                        new ViewDef(1, "v", "", List.of(), new Plan.Values(List.of(), List.of()), List.of()),
+                        Exprs.TRUE)
+                .keyColumns();
+        ViewHistory history =
+                new ViewHistory(new Pins(), at(HEAD), () -> new ViewContents(env, memory, none, () -> {}));
         for (long position = HEAD; position > 1; position--) {
             history.prepend(stepTo(position), awaited.contains(position - 1), ROOM_BYTES);
         }
@@ -34,17 +50,17 @@ class ViewHistoryTest {
             RowBag rest = new RowBag();
             rest.subtract(change(position, HEAD + 1));
             changes.batches().forEach(rest::add);
-            Pieces<RowBatch> summed = Pieces.of(changes.bags()).flatMap(RowBag::piecesOf);
-            for (RowBatch rows = summed.next(); rows != null; rows = summed.next()) {
-                rest.add(rows);
-            }
+            assertThat(changes.bags()).isEmpty();
+            assertThat(changes.runs()).isEmpty();
             assertThat(rest.size()).isZero();
         }
     }
 
     private static ViewStep stepTo(long position) {
         return new ViewStep(
-                at(position - 1), new Moment(position, 0, 0, at(position)), List.of(change(position - 1, position)));
+                at(position - 1),
+                new Moment(position, 0, 0, at(position)),
+                Changes.of(List.of(change(position - 1, position))));
     }
 
     private static RowBatch change(long from, long to) {

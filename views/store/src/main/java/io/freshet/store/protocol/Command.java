@@ -4,6 +4,7 @@ import io.freshet.consensus.Bookmark;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.Tombstones;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.store.ViewRef;
 import java.util.Arrays;
@@ -232,4 +233,22 @@ public sealed interface Command {
 
     @Tag(13)
     record Wake(List<Long> views) implements Command {}
+
+    /**
+     * Gives a run a second lease, on drafts of these views as they stand. Its steps change only the drafts, which nobody is shown,
+     * while any holder goes on with the views. It ends any earlier fork of them.
+     */
+    @Tag(160)
+    @Since(7)
+    record Fork(long run, long[] views) implements Command {}
+
+    /**
+     * Makes a fork's drafts the contents of those views that are older, and the fork their lease, under the same token. The fork ends
+     * whatever the result.
+     *
+     * @param version where the drafts must stand
+     */
+    @Tag(161)
+    @Since(7)
+    record Switch(FencingToken token, long version, long rank) implements Leased {}
 }

@@ -3,6 +3,7 @@ package io.freshet.store.protocol;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.Tombstones;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.core.row.RowBatch;
 import io.freshet.runtime.net.Protocol;
@@ -49,9 +50,14 @@ public final class Feed {
     @Tag(5)
     public record Consumed() implements Request {}
 
-    /** The view's {@link Sum} has been dealt with. */
+    /** The view's {@link Sum} or {@link Switched} has been dealt with. */
     @Tag(6)
     public record Summed(int handle) implements Request {}
+
+    /** One {@link Ahead} has been dealt with, and the mirror's sorting is keeping up. */
+    @Tag(160)
+    @Since(7)
+    public record TakenAhead() implements Request {}
 
     public sealed interface Event {}
 
@@ -73,6 +79,11 @@ public final class Feed {
 
     @Tag(4)
     public record Bulk(List<Item> items) implements Event {}
+
+    /** Parts of forks that have yet to be switched. They have a window of their own, so nothing that readers await is behind them. */
+    @Tag(160)
+    @Since(7)
+    public record Ahead(List<Item> items) implements Event {}
 
     public sealed interface Item {
         int handle();
@@ -105,6 +116,25 @@ public final class Feed {
     /** The sum of the parts leads to this moment. No later step of the view is sent before {@link Summed}. */
     @Tag(11)
     public record Sum(int handle, Moment moment) implements Item {}
+
+    /**
+     * Part of the difference between a fork and the view. No reader may see its rows. It is kept while the view takes other steps.
+     *
+     * @param index its place, from 0. The first part voids any earlier ones.
+     */
+    @Tag(160)
+    @Since(7)
+    public record ForkPart(int handle, int index, RowBatch rows) implements Item {}
+
+    /** Like {@link Sum}, for the parts of the fork. */
+    @Tag(161)
+    @Since(7)
+    public record Switched(int handle, Moment moment) implements Item {}
+
+    /** The fork's parts are void. */
+    @Tag(162)
+    @Since(7)
+    public record ForkEnded(int handle) implements Item {}
 
     /**
      * The view is current, and moves with the steps of this token, or with none if it is null.

@@ -1,5 +1,6 @@
 package io.freshet.store.protocol;
 
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.runtime.net.Protocol;
 import java.util.List;
@@ -29,6 +30,15 @@ public final class Publishing {
     @Tag(3)
     public record Announce(FencingToken token, long from, long to, boolean late) implements Request {}
 
+    /**
+     * The run with this fork is alive. It says so at every tick. That is passed on to other runs, and is never logged.
+     *
+     * @param settling whether it has taken all of the big change, and wants to know how far the mirrors are
+     */
+    @Tag(160)
+    @Since(7)
+    public record Forking(FencingToken token, boolean settling) implements Request {}
+
     public sealed interface Reply {}
 
     /** Answers come in the order of submission, and in order with reports. A report follows each Acquire's. */
@@ -40,9 +50,22 @@ public final class Publishing {
      *
      * @param cohorts each cohort's views, or null if they are as last reported
      * @param standings one for each cohort
+     * @param fork that of the first of the views that has one
      */
     @Tag(2)
-    public record Report(@Nullable List<long[]> cohorts, List<Standing> standings) implements Reply {}
+    public record Report(
+            @Nullable List<long[]> cohorts,
+            List<Standing> standings,
+            @Since(7) @Nullable ForkStanding fork) implements Reply {}
+
+    /**
+     * A fork as runs see it.
+     *
+     * @param signs how many times its run has said {@link Forking} to this leader
+     * @param mirrored the version up to which the mirrors that answer have taken its differences, or 0
+     */
+    public record ForkStanding(
+            FencingToken token, long run, long version, boolean settling, long signs, long mirrored) {}
 
     /** A cohort's version, its lease unless it is free, and its next step if that has been announced. */
     public record Standing(

@@ -94,6 +94,12 @@ final class Backlog {
         }
     }
 
+    /** Forgets the steps that are whole and end at or before this version, and the fill. */
+    void forgetUpTo(long version) {
+        fill = null;
+        trim(Math.min(version, head));
+    }
+
     /** The fill, if it is kept, and the steps after it. */
     List<StepPart> all() {
         List<StepPart> all = new ArrayList<>();

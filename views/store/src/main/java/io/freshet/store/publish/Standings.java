@@ -10,9 +10,17 @@ import org.jspecify.annotations.Nullable;
 
 /** What a run knows of its views in one shard, from the leader's reports. */
 final class Standings {
+    /** How many ticks a sign of life from a fork's run counts for. It gives one at every tick. */
+    private static final int HEARD_TICKS = 6;
+
     private final LongSet views;
     private List<long[]> members = List.of();
     private List<Cohort> cohorts = List.of();
+
+    /** The last fork that was reported, and the tick at which its run last showed that it is alive. */
+    private Publishing.@Nullable ForkStanding fork;
+
+    private long forkHeardAt;
 
     Standings(long[] views) {
         this.views = new LongLinkedOpenHashSet(views);
@@ -56,6 +64,28 @@ final class Standings {
             }
         }
         cohorts = updated;
+        Publishing.ForkStanding next = report.fork();
+        if (next != null) {
+            forkHeardAt = fork == null
+                            || fork.signs() != next.signs()
+                            || !fork.token().equals(next.token())
+                    ? tick
+                    : forkHeardAt;
+            fork = next;
+        } else if (!isSwitched()) {
+            fork = null;
+        }
+    }
+
+    /** The views' fork, if its run has been heard of lately. It may just have been switched. */
+    Publishing.@Nullable ForkStanding liveFork(long tick) {
+        return tick - forkHeardAt <= HEARD_TICKS ? fork : null;
+    }
+
+    /** Whether the last fork has become a lease of the views. */
+    boolean isSwitched() {
+        Publishing.ForkStanding last = fork;
+        return last != null && cohorts.stream().anyMatch(cohort -> cohort.isUnder(last.token()));
     }
 
     void drop(long view) {

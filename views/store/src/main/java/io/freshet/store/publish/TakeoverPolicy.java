@@ -137,7 +137,7 @@ final class TakeoverPolicy {
                 && canGoOnFrom(cohort);
     }
 
-    private boolean canGoOnFrom(Cohort cohort) {
+    boolean canGoOnFrom(Cohort cohort) {
         return !backlog.needsFill(cohort.version()) && !backlog.leapsOver(cohort.version());
     }
 

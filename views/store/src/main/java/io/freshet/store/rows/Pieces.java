@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A sequence that is produced as it is pulled. A stream's iterator won't do: it buffers each flat-mapped part whole. */
@@ -16,6 +18,12 @@ public interface Pieces<T> {
     static <T> Pieces<T> of(List<? extends T> items) {
         Iterator<? extends T> remaining = items.iterator();
         return () -> remaining.hasNext() ? remaining.next() : null;
+    }
+
+    /** Makes each piece from its number, when it is pulled. */
+    static <T> Pieces<T> range(int from, int to, IntFunction<T> piece) {
+        Iterator<Integer> remaining = IntStream.range(from, to).iterator();
+        return () -> remaining.hasNext() ? piece.apply(remaining.next()) : null;
     }
 
     static <T> Pieces<T> one(T item) {

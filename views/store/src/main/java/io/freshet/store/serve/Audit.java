@@ -4,6 +4,7 @@ import io.freshet.store.protocol.Command;
 import io.freshet.store.protocol.FencingToken;
 import io.freshet.store.protocol.Result;
 import io.freshet.store.protocol.ViewDelta;
+import io.freshet.store.shard.ShardListener.ForkEvent;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Locale;
@@ -30,6 +31,20 @@ final class Audit {
         this.metrics = metrics;
         // A counter that first appears at 1 shows no increase, so an alert would miss its first event.
         Stream.of(Refusal.values()).forEach(this::refusals);
+        Stream.of(ForkEvent.BEGUN, ForkEvent.SWITCHED, ForkEvent.DROPPED).forEach(this::forks);
+    }
+
+    void noteFork(ForkEvent event) {
+        if (event != ForkEvent.NARROWED) {
+            forks(event).increment();
+        }
+    }
+
+    private Counter forks(ForkEvent event) {
+        return Counter.builder("freshet.store.forks")
+                .description("Forks of views, in which a big change is prepared")
+                .tag("event", event.name().toLowerCase(Locale.ROOT))
+                .register(metrics);
     }
 
     void noteAcquire(Result result) {

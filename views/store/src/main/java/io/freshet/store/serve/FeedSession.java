@@ -8,6 +8,8 @@ import io.freshet.store.protocol.FencingToken;
 import io.freshet.store.protocol.ViewDelta;
 import io.freshet.store.rows.Batches;
 import io.freshet.store.shard.AppliedStep;
+import io.freshet.store.shard.Difference;
+import io.freshet.store.shard.Fork;
 import io.freshet.store.shard.HistoryFile;
 import io.freshet.store.shard.Lease;
 import io.freshet.store.shard.StoredView;
@@ -23,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,7 @@ final class FeedSession implements Link.Listener<Feed.Request> {
 
     private static final int ITEM_BYTES = 128;
 
+    private final Env env;
     private final Leadership leadership;
     private final Link<Feed.Event> link;
     private final Consumer<FeedSession> onClosed;
@@ -53,12 +57,17 @@ final class FeedSession implements Link.Listener<Feed.Request> {
     private final SequencedSet<Follower> stalled = new LinkedHashSet<>();
 
     private final ReplayPace replays;
+    private final ForkFeed forks;
     private int credit;
+    private long heardNanos;
 
     FeedSession(Env env, Leadership leadership, Link<Feed.Event> link, Consumer<FeedSession> onClosed) {
+        this.env = env;
+        this.heardNanos = env.nanoTime();
         this.leadership = leadership;
         this.link = link;
         this.replays = new ReplayPace(env, this::pump);
+        this.forks = new ForkFeed(env, link, live::contains);
         this.onClosed = onClosed;
     }
 
@@ -77,6 +86,7 @@ final class FeedSession implements Link.Listener<Feed.Request> {
 
     @Override
     public void onMessage(Feed.Request request) {
+        heardNanos = env.nanoTime();
         switch (request) {
             case Feed.Follow follow -> {
                 Follower follower = new Follower(follow, leadership.shard());
@@ -101,6 +111,7 @@ final class FeedSession implements Link.Listener<Feed.Request> {
                 credit++;
                 replays.consumed();
             }
+            case Feed.TakenAhead _ -> forks.onTaken();
             case Feed.Summed(int handle) -> {
                 Follower follower = byHandle.get(handle);
                 if (follower != null) {
@@ -122,7 +133,7 @@ final class FeedSession implements Link.Listener<Feed.Request> {
         onClosed.accept(this);
     }
 
-    void onStep(AppliedStep step, List<StoredView> unkept) {
+    void onStep(AppliedStep step) {
         LiveFollowers.Riders riders = live.of(step.token());
         if (riders == null) {
             return;
@@ -131,9 +142,7 @@ final class FeedSession implements Link.Listener<Feed.Request> {
             pause(List.copyOf(riders.followers));
             return;
         }
-        if (!unkept.isEmpty()) {
-            pause(followersOf(unkept));
-        }
+
         if (step.repeats()) {
             pause(riders.followers.stream()
                     .filter(follower -> !step.changesOf(follower.viewId()).isEmpty())
@@ -156,6 +165,49 @@ final class FeedSession implements Link.Listener<Feed.Request> {
     void onStaged(Collection<StoredView> views) {
         followersOf(views).stream().filter(live::contains).forEach(busy::add);
         pump();
+    }
+
+    /** The view's fork has new parts, or has ended. */
+    void onForkChanged(long view) {
+        Follower follower = byView.get(view);
+        if (follower != null) {
+            forks.wake(follower);
+            forks.pump();
+        }
+    }
+
+    /** Says from now on whether the mirror has taken all the parts that the fork has now, or is not worth waiting for. */
+    BooleanSupplier whenTaken(Fork fork) {
+        List<BooleanSupplier> unsent = new ArrayList<>();
+        for (StoredView view : fork.views()) {
+            Follower follower = byView.get(view.id());
+            Difference difference = view.forkedDifference();
+            if (follower != null && difference != null && follower.countForked(difference) < difference.size()) {
+                int parts = difference.size();
+                forks.wake(follower);
+                unsent.add(() -> follower.countForked(difference) >= parts
+                        || !fork.equals(view.fork())
+                        || !follower.equals(byView.get(view.id()))
+                        || stalled.contains(follower));
+            }
+        }
+        forks.pump();
+        return new BooleanSupplier() {
+            private long messages = -1;
+
+            @Override
+            public boolean getAsBoolean() {
+                unsent.removeIf(BooleanSupplier::getAsBoolean);
+                messages = messages < 0 && unsent.isEmpty() ? forks.sent() : messages;
+                return (messages >= 0 && forks.hasTaken(messages)) || !isOpen() || isSilent();
+            }
+        };
+    }
+
+    /** Whether the mirror has owed an answer for long. */
+    private boolean isSilent() {
+        return forks.isStuck()
+                || ((credit <= 0 || !link.isWritable()) && env.nanoTime() - heardNanos > ForkFeed.PATIENCE_NANOS);
     }
 
     void onRegrouped(Collection<StoredView> views) {
@@ -211,6 +263,7 @@ final class FeedSession implements Link.Listener<Feed.Request> {
                 busy.addLast(busy.getFirst());
             }
         }
+        forks.pump();
         if (replays.isDue() && maySend(farBehind)) {
             if (sendBulk(farBehind)) {
                 replays.sent(MAX_BULKS_IN_FLIGHT - credit);
@@ -250,7 +303,7 @@ final class FeedSession implements Link.Listener<Feed.Request> {
                 continue;
             }
             items.add(item);
-            bytes += ITEM_BYTES + rowsOf(item).byteSize();
+            bytes += byteSize(item);
             if (follower.isFarBehind() ? busy.remove(follower) : farBehind.remove(follower)) {
                 (follower.isFarBehind() ? farBehind : busy).add(follower);
             }
@@ -287,6 +340,7 @@ final class FeedSession implements Link.Listener<Feed.Request> {
         Lease lease = view.lease();
         FencingToken token = lease != null && view.isRiding() ? lease.token() : null;
         live.add(follower, token);
+        forks.wake(follower);
         return new Feed.Live(
                 follower.handle(), token, leadership.shard().directory().reachedElsewhere(view));
     }
@@ -302,7 +356,14 @@ final class FeedSession implements Link.Listener<Feed.Request> {
         }
     }
 
+    static long byteSize(Feed.Item item) {
+        return (long) ITEM_BYTES + rowsOf(item).byteSize();
+    }
+
     private static RowBatch rowsOf(Feed.Item item) {
+        if (item instanceof Feed.ForkPart part) {
+            return part.rows();
+        }
         if (item instanceof Feed.Piece piece) {
             return piece.rows();
         }

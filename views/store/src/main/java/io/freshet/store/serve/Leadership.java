@@ -17,6 +17,7 @@ import io.freshet.store.protocol.LogEntry;
 import io.freshet.store.protocol.Publishing;
 import io.freshet.store.protocol.Result;
 import io.freshet.store.shard.AppliedStep;
+import io.freshet.store.shard.DifferenceKeeper;
 import io.freshet.store.shard.Lease;
 import io.freshet.store.shard.Shard;
 import io.freshet.store.shard.ShardListener;
@@ -46,6 +47,7 @@ public final class Leadership implements ShardListener {
     private final Room room;
 
     private final LeaseExpiry expiry;
+    private final ForkWatch forks;
     private final StoppedViews stoppedViews;
     private final Set<PublisherSession> publishers = new LinkedHashSet<>();
     private final Set<FeedSession> feeds = new LinkedHashSet<>();
@@ -62,7 +64,8 @@ public final class Leadership implements ShardListener {
     private boolean regroupPending;
 
     /** Serves publishers and mirrors once the shard has been reopened after the restores that left these marks. */
-    public Leadership(Env env, ReplicatedGroup<Result> group, Shard shard, List<String> restoreMarks) {
+    public Leadership(
+            Env env, ReplicatedGroup<Result> group, Shard shard, DifferenceKeeper keeper, List<String> restoreMarks) {
         this.restoreMarks = new ArrayList<>(restoreMarks);
         this.env = env;
         this.group = group;
@@ -70,10 +73,11 @@ public final class Leadership implements ShardListener {
         this.audit = new Audit(env.metrics());
 
         this.room = new Room(env.config(), group, shard.directory());
-        this.expiry = new LeaseExpiry(env, shard.leases(), command -> propose(command, _ -> {}));
+        this.expiry = new LeaseExpiry(env, shard, command -> propose(command, _ -> {}));
+        this.forks = new ForkWatch(env, shard.forks(), keeper, feeds, this::report);
         this.stoppedViews = new StoppedViews(group, shard, this::propose);
         this.ticker = env.every(TICK, this::tick);
-        this.reporter = env.every(REPORT_PERIOD, () -> List.copyOf(publishers).forEach(PublisherSession::report));
+        this.reporter = env.every(REPORT_PERIOD, this::report);
         if (!group.memory().isSure()) {
             // It is the term's first command, since any command makes the voters forget that they have restarted.
             proposedDoubt =
@@ -93,6 +97,7 @@ public final class Leadership implements ShardListener {
     public void end() {
         ticker.cancel();
         reporter.cancel();
+        forks.close();
     }
 
     public Link.Listener<Publishing.Request> acceptPublisher(Link<Publishing.Reply> link) {
@@ -129,8 +134,19 @@ public final class Leadership implements ShardListener {
     }
 
     @Override
-    public void onStep(AppliedStep step, List<StoredView> unkept) {
-        feeds.forEach(feed -> feed.onStep(step, unkept));
+    public void onStep(AppliedStep step) {
+        feeds.forEach(feed -> feed.onStep(step));
+    }
+
+    @Override
+    public void onFork(ForkEvent event, Collection<StoredView> views) {
+        audit.noteFork(event);
+        views.forEach(view -> onForkGrown(view.id()));
+    }
+
+    /** The difference of the view's fork has new parts. */
+    public void onForkGrown(long view) {
+        feeds.forEach(feed -> feed.onForkChanged(view));
     }
 
     @Override
@@ -149,6 +165,14 @@ public final class Leadership implements ShardListener {
                 publishers.forEach(PublisherSession::report);
             });
         }
+    }
+
+    ForkWatch forks() {
+        return forks;
+    }
+
+    private void report() {
+        List.copyOf(publishers).forEach(PublisherSession::report);
     }
 
     void announce(Publishing.Announce step) {
@@ -234,6 +258,9 @@ public final class Leadership implements ShardListener {
         publishers.removeIf(session -> !session.isOpen());
         feeds.removeIf(session -> !session.isOpen());
         longSteps.keySet().removeIf(token -> !shard.leases().isCurrent(token));
+        forks.forgetEnded();
+        // Parts that were too many to be added up, and those of a holder's big step, come unannounced.
+        shard.forks().all().forEach(fork -> fork.views().forEach(view -> onForkGrown(view.id())));
         List.copyOf(feeds).forEach(FeedSession::retryStalled);
         controllers.removeIf(session -> !session.isOpen());
         if (!isSealed()) {

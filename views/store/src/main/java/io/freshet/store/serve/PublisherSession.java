@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ final class PublisherSession implements Link.Listener<Publishing.Request> {
     private long[] watched = {};
     private List<List<StoredView>> cohorts = List.of();
     private List<Standing> reported = List.of();
+    private Publishing.@Nullable ForkStanding reportedFork;
     private @Nullable FencingToken held;
     private boolean regrouped;
     private boolean begun;
@@ -63,6 +65,7 @@ final class PublisherSession implements Link.Listener<Publishing.Request> {
                 report();
             }
             case Publishing.Announce step -> leadership.announce(step);
+            case Publishing.Forking sign -> leadership.forks().hear(sign);
             case Publishing.Submit(long id, Command command) -> {
                 if (command instanceof Command.Leased leased) {
                     held = leased.token();
@@ -111,10 +114,25 @@ final class PublisherSession implements Link.Listener<Publishing.Request> {
         List<Standing> standings = cohorts.stream()
                 .map(views -> leadership.standing(views.getFirst()))
                 .toList();
-        if (members != null || !standings.equals(reported)) {
+        Publishing.ForkStanding fork = findFork();
+        if (members != null || !standings.equals(reported) || !Objects.equals(fork, reportedFork)) {
             reported = standings;
-            link.send(new Publishing.Report(members, standings));
+            reportedFork = fork;
+            link.send(new Publishing.Report(members, standings, fork));
         }
+    }
+
+    private Publishing.@Nullable ForkStanding findFork() {
+        if (leadership.shard().forks().all().isEmpty()) {
+            return null;
+        }
+        return cohorts.stream()
+                .flatMap(List::stream)
+                .map(StoredView::fork)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .map(leadership.forks()::standing)
+                .orElse(null);
     }
 
     private void answer(long id, Command command, Result result) {
@@ -124,6 +142,10 @@ final class PublisherSession implements Link.Listener<Publishing.Request> {
         link.send(new Publishing.Answer(id, result));
         if (command instanceof Command.Acquire) {
             audit.noteAcquire(result);
+        }
+        if (command instanceof Command.Acquire
+                || command instanceof Command.Fork
+                || command instanceof Command.Switch) {
             regrouped = true;
             report();
         }

@@ -2,6 +2,7 @@ package io.freshet.store.shard;
 
 import io.freshet.core.Moment;
 import io.freshet.core.codec.Codec;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.storage.MapPiece;
 import io.freshet.store.ViewRef;
@@ -61,6 +62,16 @@ sealed interface CheckpointPart {
 
     @Tag(7)
     record StagedRows(FencingToken token, ViewDelta rows) implements CheckpointPart {}
+
+    /** Its drafts are the views' contents with the rows that follow. */
+    @Tag(160)
+    @Since(7)
+    record SavedFork(FencingToken token, long run, Fork.Place place, long uses, long[] views)
+            implements CheckpointPart {}
+
+    @Tag(161)
+    @Since(7)
+    record ForkRows(FencingToken token, ViewDelta rows) implements CheckpointPart {}
 
     @Tag(8)
     record SavedLineage(long view, List<SavedStretch> stretches) implements CheckpointPart {}

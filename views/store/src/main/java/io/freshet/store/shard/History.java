@@ -6,10 +6,14 @@ import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.store.protocol.FencingToken;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +25,7 @@ public final class History {
 
     private final Limits limits;
     private final Long2ObjectLinkedOpenHashMap<Kept> kept = new Long2ObjectLinkedOpenHashMap<>();
+    private final Deque<AppliedStep> withDifferences = new ArrayDeque<>();
     private long byteSize;
     private long newestMicros;
     private long evicted;
@@ -32,7 +37,7 @@ public final class History {
      * How much history a voter keeps.
      *
      * @param minAge steps this young are kept beyond {@code maxBytes}, so that a burst doesn't strand every follower
-     * @param maxStepBytes the most that is kept of one step. Twice this is all that a burst may add.
+     * @param maxStepBytes the most that one step counts for, since the rest of it is in files. Twice this is all that a burst may add.
      */
     public record Limits(long maxBytes, Duration maxAge, Duration minAge, long maxStepBytes) {
 
@@ -65,16 +70,36 @@ public final class History {
     void append(Timeline timeline, AppliedStep step) {
         timeline.append(step);
         kept.put(evicted + kept.size(), new Kept(timeline, step));
-        byteSize += step.byteSize();
+        byteSize += weightOf(step);
+        if (step.hasDifferences()) {
+            withDifferences.addLast(step);
+        }
         newestMicros = Math.max(newestMicros, step.moment().tickMicros());
         while (kept.size() > 1 && isExpired(kept.get(evicted).step)) {
-            byteSize -= kept.remove(evicted++).timeline.evictOldest().byteSize();
+            AppliedStep oldest = kept.remove(evicted++).timeline.evictOldest();
+            byteSize -= weightOf(oldest);
+            if (oldest.equals(withDifferences.peekFirst())) {
+                withDifferences.removeFirst();
+            }
         }
+    }
+
+    Stream<Difference> differences() {
+        return withDifferences.stream().flatMap(step -> step.differences().values().stream());
+    }
+
+    void keepDifferencesOf(LongPredicate views) {
+        withDifferences.forEach(step -> step.keepDifferencesOf(views));
+    }
+
+    private long weightOf(AppliedStep step) {
+        return step.repeats() ? Math.min(step.byteSize(), limits.maxStepBytes) : step.byteSize();
     }
 
     /**
      * Divides the steps into the newest, which a checkpoint holds, and the rest. The log between two checkpoints grows as
-     * long as one of them, so saving every step would make a restart replay several times as much.
+     * long as one of them, so saving every step would make a restart replay several times as much. A step
+     * that would not fit the heap is left out too, with the earlier ones of its lease.
      */
     Saved save() {
         List<AppliedStep> steps = kept.values().stream().map(Kept::step).toList();
@@ -86,10 +111,24 @@ public final class History {
                 break;
             }
             leftOut.put(step.token(), step.moment());
-            bytes -= step.byteSize();
+            bytes -= weightOf(step);
+        }
+        for (AppliedStep step : steps.subList(first, steps.size())) {
+            if (step.byteSize() > weightOf(step)) {
+                leftOut.put(step.token(), step.moment());
+            }
         }
         firstBeingSaved = evicted + first;
-        return new Saved(steps.subList(first, steps.size()), leftOut);
+        return new Saved(
+                steps.subList(first, steps.size()).stream()
+                        .filter(step -> !isLeftOut(step, leftOut))
+                        .toList(),
+                leftOut);
+    }
+
+    private static boolean isLeftOut(AppliedStep step, Map<FencingToken, Moment> leftOut) {
+        Moment last = leftOut.get(step.token());
+        return last != null && step.moment().seq() <= last.seq();
     }
 
     /** The checkpoint will read no more of its steps. */

@@ -14,7 +14,7 @@ import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import java.util.zip.CRC32C;
 
-/** The rows of some consecutive steps, in a scratch file. Each delta is a checksum, its number of rows and the rows. */
+/** The rows of some steps, or of some parts of differences, in a scratch file. Each delta is a checksum, its number of rows and the rows. */
 public final class HistoryFile {
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
     private static final int BUFFER_BYTES = 256 << 10;
@@ -35,8 +35,8 @@ public final class HistoryFile {
         }
     }
 
-    /** Writes the steps, which blocks. */
-    HistoryFile(ScratchFiles disk, List<AppliedStep> steps) {
+    /** Writes the steps' deltas, which blocks. */
+    HistoryFile(ScratchFiles disk, List<List<ViewDelta>> steps) {
         this.file = disk.newFile();
         try {
             write(steps);
@@ -71,15 +71,15 @@ public final class HistoryFile {
         file.close();
     }
 
-    private void write(List<AppliedStep> steps) {
+    private void write(List<List<ViewDelta>> steps) {
         ByteBuffer out = ByteBuffer.allocate(BUFFER_BYTES);
         long end = 0;
-        for (AppliedStep step : steps) {
-            List<ViewDelta> deltas = step.deltas();
+        for (List<ViewDelta> deltas : steps) {
             long[] starts = new long[deltas.size() + 1];
             starts[0] = end;
             for (int i = 0; i < deltas.size(); i++) {
-                RowBatch rows = deltas.get(i).rows();
+                ViewDelta delta = deltas.get(i);
+                RowBatch rows = delta.rows();
                 int length = HEADER_BYTES + rows.byteSize();
                 if (length > out.remaining()) {
                     file.append(out.array(), out.position());
@@ -87,7 +87,7 @@ public final class HistoryFile {
                 }
                 out.putInt(checksum(rows)).putInt(rows.size()).put(rows.data());
                 end += length;
-                bytesOfViews.addTo(deltas.get(i).view(), length);
+                bytesOfViews.addTo(delta.view(), length);
                 starts[i + 1] = end;
             }
             places.add(starts);

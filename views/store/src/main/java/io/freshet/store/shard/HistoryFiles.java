@@ -23,13 +23,13 @@ import org.slf4j.LoggerFactory;
 public final class HistoryFiles {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryFiles.class);
     private static final Duration PERIOD = Duration.ofSeconds(1);
-    private static final int MOST_FILES = 64;
+    static final int MOST_FILES = 64;
 
     /** Mirrors that keep up have had a step by then. */
     private static final Duration HEAP_AGE = Duration.ofSeconds(3);
 
     /** A mirror that is being sent steps which have just expired has this long to take them. */
-    private static final long GRACE_NANOS = Duration.ofSeconds(20).toNanos();
+    static final long GRACE_NANOS = Duration.ofSeconds(20).toNanos();
 
     /** A smaller step would leave nearly as much behind on the heap. */
     private static final long LEAST_STEP_BYTES = 1000;
@@ -79,7 +79,7 @@ public final class HistoryFiles {
             gathered = new Batch(history, history.evicted());
         }
         for (AppliedStep step; (step = history.ifOlderThan(HEAP_AGE, gathered.end)) != null; gathered.end++) {
-            if (step.byteSize() >= LEAST_STEP_BYTES) {
+            if (!step.hasDifferences() && step.byteSize() >= LEAST_STEP_BYTES) {
                 gathered.steps.add(step);
                 gathered.bytes += step.byteSize();
             }
@@ -93,7 +93,7 @@ public final class HistoryFiles {
     private void write(Batch batch) {
         busy = true;
         Disk disk = env.disk();
-        long needed = batch.bytes + 4 * env.config().get(ClusterSetting.CONSENSUS_DISK_RESERVE_BYTES);
+        long needed = batch.bytes + spareBytes(env);
         env.<Optional<HistoryFile>>offload(() -> tryWrite(disk, batch.steps, needed), written -> {
             busy = false;
             written.ifPresent(file -> {
@@ -107,9 +107,17 @@ public final class HistoryFiles {
         });
     }
 
+    /** What must stay free of the disk, while rows could as well stay on the heap. */
+    static long spareBytes(Env env) {
+        return 4 * env.config().get(ClusterSetting.CONSENSUS_DISK_RESERVE_BYTES);
+    }
+
     private static Optional<HistoryFile> tryWrite(Disk disk, List<AppliedStep> steps, long neededBytes) {
         try {
-            return disk.freeBytes() < neededBytes ? Optional.empty() : Optional.of(new HistoryFile(disk, steps));
+            return disk.freeBytes() < neededBytes
+                    ? Optional.empty()
+                    : Optional.of(new HistoryFile(
+                            disk, steps.stream().map(AppliedStep::deltas).toList()));
         } catch (DiskException e) {
             LOG.warn("The views' history stays in memory: {}", e.getMessage());
             return Optional.empty();

@@ -15,6 +15,11 @@ import java.util.stream.Stream;
 public record Parking(List<Long> parked, List<Long> waking, List<Long> vouched) {
     static final Parking NONE = new Parking(List.of(), List.of(), List.of());
 
+    /** Whether the view is parked, or has not been leased since it was. */
+    boolean holds(long view) {
+        return parked.contains(view) || waking.contains(view);
+    }
+
     Parking park(List<Long> views) {
         return new Parking(with(parked, views), without(waking, views), vouched);
     }

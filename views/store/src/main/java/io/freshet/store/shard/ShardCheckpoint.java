@@ -38,6 +38,7 @@ public final class ShardCheckpoint implements Checkpoint {
         sections.add(timelines(shard, history));
         shard.directory().all().forEach(view -> sections.add(contents(view)));
         shard.leases().all().forEach(lease -> sections.add(lease(lease)));
+        shard.forks().all().forEach(fork -> sections.add(fork(fork)));
         shard.directory().all().forEach(view -> sections.add(lineage(view)));
         sections.add(Pieces.of(history.steps()).flatMap(ShardCheckpoint::step));
         parts = Pieces.concat(sections);
@@ -81,7 +82,14 @@ public final class ShardCheckpoint implements Checkpoint {
             case Rows(ViewDelta rows) -> rows.byteSize();
             case StagedRows staged -> staged.rows().byteSize();
             case StepRows(ViewDelta rows) -> rows.byteSize();
-            case Header _, SavedTimeline _, SavedView _, SavedLease _, SavedLineage _, SavedStep _ -> METADATA_BYTES;
+            case CheckpointPart.ForkRows forked -> forked.rows().byteSize();
+            case Header _,
+                    SavedTimeline _,
+                    SavedView _,
+                    SavedLease _,
+                    CheckpointPart.SavedFork _,
+                    SavedLineage _,
+                    SavedStep _ -> METADATA_BYTES;
         };
     }
 
@@ -122,6 +130,14 @@ public final class ShardCheckpoint implements Checkpoint {
                 staging.snapshot().map(rows -> new StagedRows(token, rows))));
     }
 
+    private static Pieces<CheckpointPart> fork(Fork fork) {
+        FencingToken token = fork.token();
+        long[] views = fork.views().stream().mapToLong(StoredView::id).toArray();
+        return Pieces.concat(List.of(
+                Pieces.one(new CheckpointPart.SavedFork(token, fork.run(), fork.place(), fork.uses(), views)),
+                fork.drafts().snapshot().map(rows -> new CheckpointPart.ForkRows(token, rows))));
+    }
+
     private static Pieces<CheckpointPart> lineage(StoredView view) {
         List<SavedStretch> stretches = view.lineage().stretches().stream()
                 .map(stretch -> new SavedStretch(stretch.timeline().token(), stretch.start(), stretch.end()))
@@ -130,7 +146,7 @@ public final class ShardCheckpoint implements Checkpoint {
     }
 
     private static Pieces<CheckpointPart> step(AppliedStep step) {
-        return Pieces.of(step.deltas())
+        return step.everyChange()
                 .<CheckpointPart>map(StepRows::new)
                 .followedBy(new SavedStep(step.token(), step.moment(), step.repeats()));
     }

@@ -1,16 +1,21 @@
 package io.freshet.store.shard;
 
 import java.util.Collection;
-import java.util.List;
 
 /** Hears of each change to a shard right after it, before the next command is applied. */
 public interface ShardListener {
-    /**
-     * The views that were riding the step's lease have taken it.
-     *
-     * @param unkept those of them whose changes were too many to keep, and are not in the step
-     */
-    void onStep(AppliedStep step, List<StoredView> unkept);
+    enum ForkEvent {
+        BEGUN,
+        /** The views have left a fork that goes on. */
+        NARROWED,
+        SWITCHED,
+        DROPPED
+    }
+
+    /** The views that were riding the step's lease have taken it. */
+    void onStep(AppliedStep step);
+
+    default void onFork(ForkEvent event, Collection<StoredView> views) {}
 
     /** These views were dropped or replaced, or have another lease, or have begun to ride theirs. */
     void onRegrouped(Collection<StoredView> views);

@@ -72,6 +72,16 @@ public final class ShardLoader {
                 Lease lease = Check.notNull(shard.leases().find(token), "the lease of staged rows");
                 Check.notNull(lease.staging(), "the step of staged rows").add(view(rows.view()), rows.rows(), true);
             }
+            case CheckpointPart.SavedFork saved ->
+                shard.forks()
+                        .install(
+                                new Fork(saved.token(), saved.run(), saved.place(), saved.uses(), shard.chores()),
+                                Arrays.stream(saved.views())
+                                        .mapToObj(this::view)
+                                        .toList());
+            case CheckpointPart.ForkRows(FencingToken token, ViewDelta rows) ->
+                Check.notNull(shard.forks().find(token), "the fork of saved rows")
+                        .add(view(rows.view()), rows.rows());
             case SavedLineage saved -> loadLineage(view(saved.view()), saved.stretches());
             case StepRows(ViewDelta rows) -> stepRows.add(rows);
             case SavedStep saved -> loadStep(saved);
@@ -89,7 +99,7 @@ public final class ShardLoader {
         Lease lease = new Lease(timeline(holder.token()), holder.run(), holder.rank(), saved.moment());
         lease.count(holder.progress(), saved.uses() - holder.progress());
         if (saved.staging() != null) {
-            lease.setStaging(new Staging(saved.staging().mark(), saved.stagedPieces(), limits.maxStepBytes()));
+            lease.setStaging(Staging.of(saved.staging().mark(), saved.stagedPieces(), shard));
         }
         shard.leases()
                 .install(

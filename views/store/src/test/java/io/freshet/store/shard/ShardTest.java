@@ -33,7 +33,7 @@ class ShardTest {
     private static final Result ALREADY = new Result.AlreadyApplied();
     private static final ShardListener NOBODY = new ShardListener() {
         @Override
-        public void onStep(AppliedStep step, List<StoredView> unkept) {}
+        public void onStep(AppliedStep step) {}
 
         @Override
         public void onRegrouped(Collection<StoredView> views) {}
