@@ -105,6 +105,11 @@ public final class Storage {
         return !busy || heapBytes <= limitBytes + limitBytes / 2;
     }
 
+    /** Whether a writer that can wait may go on, without bringing the others close to having to. */
+    public boolean hasRoomToSpare() {
+        return !busy || heapBytes <= limitBytes + limitBytes / 4;
+    }
+
     /** About how much more the maps may take before one spills or, if one is spilling, before writers wait. */
     public long roomBytes() {
         return Math.max(0, (busy ? limitBytes + limitBytes / 2 : limitBytes) - heapBytes);

@@ -39,6 +39,12 @@ class ForkTest {
         for (ViewDef view : views) {
             dispatchers.add(new Dispatcher(cluster, view, Where.ALL, Duration.ZERO).connect(1));
             dispatchers.add(new Dispatcher(cluster, view, Where.key(1), Duration.ZERO).connect(2));
+            for (Where where : List.of(
+                    Where.idBetween(2, 20),
+                    Where.idBetween(10, 50),
+                    Where.key(2).and(Where.valueAbove(30)))) {
+                dispatchers.add(new Dispatcher(cluster, view, where, Duration.ZERO).connect(1));
+            }
         }
         awaitCurrent();
         long seal = FakeShadow.nextSeal(holder.position());
@@ -66,7 +72,7 @@ class ForkTest {
         ViewDef bulky = views.get(1);
         Moment before = cluster.latest();
         Pin pin = cluster.mirror(1).pin(before);
-        Dispatcher away = dispatchers.get(3);
+        Dispatcher away = dispatchers.get(6);
         dispatchers.remove(away);
         away.disconnect();
         passTheSeal();

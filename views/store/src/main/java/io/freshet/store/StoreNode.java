@@ -112,7 +112,11 @@ public final class StoreNode implements Node {
     private final class Machine implements StateMachine<Result>, ShardListener {
         @Override
         public Result apply(byte[] command) {
+            long began = env.nanoTime();
             Result result = shard.apply(LogEntry.decode(command));
+            if (leadership != null) {
+                leadership.gate().noteApplied(command.length, env.nanoTime() - began);
+            }
             keeper.work();
             return result;
         }

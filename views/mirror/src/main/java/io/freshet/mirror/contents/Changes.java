@@ -35,6 +35,11 @@ public record Changes(List<RowBatch> batches, List<RowCounts> bags, List<Run> ru
         return new Changes(join(batches, other.batches), join(bags, other.bags), join(runs, other.runs));
     }
 
+    /** The sum of its runs, in batches that are each added up when they are asked for. */
+    public List<RowBatch> sumOfRuns() {
+        return Portions.ofScan(runs, Filter.none(List.of()));
+    }
+
     /** About how much there is outside the runs. */
     long looseBytes() {
         long bytes = Batches.byteSize(batches);

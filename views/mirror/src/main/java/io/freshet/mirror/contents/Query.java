@@ -22,6 +22,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -123,9 +124,22 @@ public record Query(
         }
     }
 
+    /** Whether an index finds the rows for its subscribers. */
+    public boolean isIndexed() {
+        return !byKeyIfIndexed().isEmpty();
+    }
+
+    /**
+     * The answer for subscribers, on the calling thread. There must be few rows outside the runs. An answer of over so many bytes is
+     * given as {@link LazyRows}, after little more than that has been read.
+     */
+    public List<RowBatch> answerWithin(Env env, long mostBytes) {
+        return compute(new Space(env, MAX_COLLECTED_BYTES), portions -> portions.collectedIfWithin(mostBytes));
+    }
+
     private CompletableFuture<List<RowBatch>> attempt(Env env) {
         try {
-            return CompletableFuture.completedFuture(compute(new Space(env, MAX_COLLECTED_BYTES)));
+            return CompletableFuture.completedFuture(compute(new Space(env, MAX_COLLECTED_BYTES), this::answer));
         } catch (SqlException e) {
             return CompletableFuture.failedFuture(e);
         }
@@ -137,7 +151,7 @@ public record Query(
         }
     }
 
-    private List<RowBatch> compute(Space space) {
+    private List<RowBatch> compute(Space space, Function<Portions, List<RowBatch>> answer) {
         List<Search> searches = path == null ? byKeyIfIndexed() : Search.of(path, filter.types());
         List<IndexKey> keys = new ArrayList<>(searches.size());
         searches.forEach(search -> keys.add(search.key()));
@@ -162,10 +176,12 @@ public record Query(
                     : List.of(RowBatch.builder().add(total, nulls).build());
         }
         if (searches.size() <= 1) {
-            return searches.isEmpty() ? answer(Portions.ofScan(runs, filter)) : find(runs, searches.getFirst());
+            return searches.isEmpty()
+                    ? answer.apply(Portions.ofScan(runs, filter))
+                    : find(runs, searches.getFirst(), answer);
         }
         return LazyRows.joined(
-                searches.stream().map(search -> find(runs, search)).toList());
+                searches.stream().map(search -> find(runs, search, answer)).toList());
     }
 
     private List<Search> byKeyIfIndexed() {
@@ -179,7 +195,7 @@ public record Query(
                 : List.of();
     }
 
-    private List<RowBatch> find(List<Run> runs, Search search) {
+    private List<RowBatch> find(List<Run> runs, Search search, Function<Portions, List<RowBatch>> answer) {
         IndexReader reader = new IndexReader(runs, search.key());
         List<IndexReader.Span> spans = new ArrayList<>(search.stretches().size());
         Effort.spend((long) search.stretches().size() * runs.size() * Effort.GATHERED_STEPS / 8);
@@ -187,7 +203,7 @@ public record Query(
             spans.add(reader.find(stretch));
         }
         if (search.stop() == null) {
-            return answer(Portions.ofSpans(runs, search.key(), spans, filter));
+            return answer.apply(Portions.ofSpans(runs, search.key(), spans, filter));
         }
         List<List<RowBatch>> parts = new ArrayList<>();
         long room = MAX_COLLECTED_BYTES;

@@ -134,9 +134,7 @@ final class Audience implements Watcher {
             return;
         }
         slowLane.release();
-        for (Topic topic : List.copyOf(topics.values())) {
-            SharedAnswer.send(env, new Query(topic.filter(), difference, Changes.NONE), moment, topic.subscribers());
-        }
+        BigStep.send(env, difference, moment, List.copyOf(topics.values()));
         published = moment;
     }
 

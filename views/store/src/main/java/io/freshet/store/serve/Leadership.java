@@ -48,6 +48,7 @@ public final class Leadership implements ShardListener {
 
     private final LeaseExpiry expiry;
     private final ForkWatch forks;
+    private final PieceGate gate = new PieceGate();
     private final StoppedViews stoppedViews;
     private final Set<PublisherSession> publishers = new LinkedHashSet<>();
     private final Set<FeedSession> feeds = new LinkedHashSet<>();
@@ -167,6 +168,19 @@ public final class Leadership implements ShardListener {
         }
     }
 
+    public PieceGate gate() {
+        return gate;
+    }
+
+    boolean isForked(Command.Leased command) {
+        return shard.forks().find(command.token()) != null;
+    }
+
+    /** A fork waits for its drafts to spill, before the voter would stop applying anything for that. */
+    boolean hasMemoryFor(Command command) {
+        return group.storage().hasRoomToSpare() || !(command instanceof Command.Leased leased && isForked(leased));
+    }
+
     ForkWatch forks() {
         return forks;
     }
@@ -258,6 +272,7 @@ public final class Leadership implements ShardListener {
         publishers.removeIf(session -> !session.isOpen());
         feeds.removeIf(session -> !session.isOpen());
         longSteps.keySet().removeIf(token -> !shard.leases().isCurrent(token));
+        gate.wake();
         forks.forgetEnded();
         // Parts that were too many to be added up, and those of a holder's big step, come unannounced.
         shard.forks().all().forEach(fork -> fork.views().forEach(view -> onForkGrown(view.id())));

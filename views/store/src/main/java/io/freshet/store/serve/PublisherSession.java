@@ -6,8 +6,11 @@ import io.freshet.store.protocol.FencingToken;
 import io.freshet.store.protocol.Publishing;
 import io.freshet.store.protocol.Publishing.Standing;
 import io.freshet.store.protocol.Result;
+import io.freshet.store.protocol.ViewDelta;
 import io.freshet.store.shard.StoredView;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +25,10 @@ final class PublisherSession implements Link.Listener<Publishing.Request> {
     private final Audit audit;
     private final Consumer<PublisherSession> onClosed;
     private final Room room;
+    /** Those that wait for the {@link PieceGate}, or behind one that does. */
+    private final Deque<Publishing.Submit> waiting = new ArrayDeque<>();
+
+    private final Runnable proposeWaiting = this::proposeWaiting;
     private long[] watched = {};
     private List<List<StoredView>> cohorts = List.of();
     private List<Standing> reported = List.of();
@@ -49,6 +56,7 @@ final class PublisherSession implements Link.Listener<Publishing.Request> {
     }
 
     void close() {
+        waiting.clear();
         link.close();
     }
 
@@ -66,22 +74,54 @@ final class PublisherSession implements Link.Listener<Publishing.Request> {
             }
             case Publishing.Announce step -> leadership.announce(step);
             case Publishing.Forking sign -> leadership.forks().hear(sign);
-            case Publishing.Submit(long id, Command command) -> {
-                if (command instanceof Command.Leased leased) {
-                    held = leased.token();
-                }
-                Result refusal = command instanceof Command.Apply piece ? room.refusal(piece, watched) : null;
-                if (refusal != null) {
-                    link.send(new Publishing.Answer(id, refusal));
-                } else if (command instanceof Command.Acquire acquire
-                        && !leadership.stoppedViews().admit(acquire)) {
-                    // The publisher asks again after the next report.
-                    link.send(new Publishing.Answer(id, new Result.Contested()));
-                    regrouped = true;
-                } else {
-                    leadership.propose(command, result -> answer(id, command, result));
+            case Publishing.Submit submit -> {
+                waiting.addLast(submit);
+                if (waiting.size() == 1) {
+                    proposeWaiting();
                 }
             }
+        }
+    }
+
+    private void proposeWaiting() {
+        PieceGate gate = leadership.gate();
+        while (!waiting.isEmpty()) {
+            Command next = waiting.getFirst().command();
+            long bytes = gatedBytes(next);
+            if (bytes > 0 && !(gate.isOpen() && leadership.hasMemoryFor(next))) {
+                gate.await(proposeWaiting);
+                return;
+            }
+            propose(waiting.removeFirst().id(), next, bytes);
+        }
+    }
+
+    /** The size of a piece of a big step, or of a fork's step. Any other command counts as nothing. */
+    private long gatedBytes(Command command) {
+        long bytes = command instanceof Command.Apply piece && (piece.count() != 1 || leadership.isForked(piece))
+                ? ViewDelta.byteSize(piece.deltas())
+                : 0;
+        return bytes < PieceGate.LEAST_BYTES ? 0 : bytes;
+    }
+
+    private void propose(long id, Command command, long gatedBytes) {
+        if (command instanceof Command.Leased leased) {
+            held = leased.token();
+        }
+        Result refusal = command instanceof Command.Apply piece ? room.refusal(piece, watched) : null;
+        if (refusal != null) {
+            link.send(new Publishing.Answer(id, refusal));
+        } else if (command instanceof Command.Acquire acquire
+                && !leadership.stoppedViews().admit(acquire)) {
+            // The publisher asks again after the next report.
+            link.send(new Publishing.Answer(id, new Result.Contested()));
+            regrouped = true;
+        } else {
+            leadership.gate().enter(gatedBytes);
+            leadership.propose(command, result -> {
+                answer(id, command, result);
+                leadership.gate().leave(gatedBytes);
+            });
         }
     }
 
@@ -89,6 +129,7 @@ final class PublisherSession implements Link.Listener<Publishing.Request> {
     @Override
     public void onClosed() {
         onClosed.accept(this);
+        waiting.clear();
         if (held != null && leadership.shard().leases().isBetweenSteps(held)) {
             leadership.propose(new Command.Release(held), _ -> {});
         }

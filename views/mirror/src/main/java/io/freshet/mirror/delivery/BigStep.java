@@ -1,0 +1,189 @@
+package io.freshet.mirror.delivery;
+
+import io.freshet.core.Check;
+import io.freshet.core.Heap;
+import io.freshet.core.Moment;
+import io.freshet.core.SqlException;
+import io.freshet.core.row.Effort;
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.storage.Slice;
+import io.freshet.mirror.contents.Changes;
+import io.freshet.mirror.contents.Filter;
+import io.freshet.mirror.contents.KeyColumns;
+import io.freshet.mirror.contents.Query;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Pool;
+import io.freshet.store.rows.Batches;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Finds each topic's part of a big step, off the loop. A topic with an indexed key looks its rows up. Those with other keys, or with
+ * regions, share one pass over the step. Any other reads all of it by itself. So a topic that wants few rows waits for no other's.
+ */
+final class BigStep {
+    /** A bigger answer is computed as it is read, since thousands of topics may have one at once. */
+    private static final long MOST_COLLECTED_BYTES = Heap.BYTES / 4096;
+
+    /** For all the topics of the shared pass. One that wants more than its share reads the step by itself. */
+    private static final long MOST_DEALT_BYTES = Heap.BYTES / 16;
+
+    private static final int LEAST_BATCHES_A_TASK = 16;
+
+    /** One topic's answer to come. */
+    private record Order(Query query, BooleanSupplier isWanted, CompletableFuture<List<RowBatch>> answer) {}
+
+    /** What one stretch of the step has for one topic. */
+    private static final class Hand {
+        final Filter filter;
+        final List<RowBatch> rows = new ArrayList<>();
+        long bytes;
+
+        /** It has too many rows, or its filter fails. */
+        boolean isGivenUp;
+
+        Hand(Filter filter) {
+            this.filter = filter;
+        }
+
+        void take(RowBatch candidates, long mostBytes) {
+            try {
+                RowBatch passed = isGivenUp ? RowBatch.EMPTY : filter.apply(candidates);
+                bytes += passed.byteSize();
+                isGivenUp |= bytes > mostBytes;
+                if (!passed.isEmpty()) {
+                    Batches.append(rows, passed);
+                }
+            } catch (SqlException _) {
+                isGivenUp = true;
+            }
+        }
+    }
+
+    private final Env env;
+    private final Changes difference;
+    private final List<Order> dealt = new ArrayList<>();
+
+    private BigStep(Env env, Changes difference) {
+        this.env = env;
+        this.difference = difference;
+    }
+
+    /** @param difference all its rows are in runs, and its errors cancel */
+    static void send(Env env, Changes difference, Moment moment, List<Topic> topics) {
+        BigStep step = new BigStep(env, difference);
+        for (Topic topic : topics) {
+            SharedAnswer.send(isWanted -> step.order(topic.filter(), isWanted), moment, topic.subscribers());
+        }
+        if (!step.dealt.isEmpty()) {
+            step.dealAll();
+        }
+    }
+
+    private CompletableFuture<List<RowBatch>> order(Filter filter, BooleanSupplier isWanted) {
+        Order order = new Order(new Query(filter, difference, Changes.NONE), isWanted, new CompletableFuture<>());
+        boolean isKeyed = !filter.keyColumns().isEmpty();
+        boolean isIndexed = order.query.isIndexed();
+        if (isIndexed || (!isKeyed && !filter.hasResidual())) {
+            env.pool().execute(Pool.Priority.BULK, () -> lookUp(order));
+        } else if (isKeyed || filter.regions() != null) {
+            dealt.add(order);
+        } else {
+            runAlone(order);
+        }
+        return order.answer;
+    }
+
+    /** Without a residual it is always brief, so it may share the pool's threads. */
+    private void lookUp(Order order) {
+        Supplier<List<RowBatch>> answer = () -> order.query.answerWithin(env, MOST_COLLECTED_BYTES);
+        try {
+            Optional<List<RowBatch>> rows =
+                    order.query.filter().hasResidual() ? new Effort().ifLight(answer) : Optional.of(answer.get());
+            env.execute(() -> rows.ifPresentOrElse(order.answer::complete, () -> runAlone(order)));
+        } catch (SqlException e) {
+            env.execute(() -> order.answer.completeExceptionally(e));
+        }
+    }
+
+    private void runAlone(Order order) {
+        var _ = order.query
+                .run(env, order.isWanted)
+                .handle((rows, failure) ->
+                        failure == null ? order.answer.complete(rows) : order.answer.completeExceptionally(failure));
+    }
+
+    private void dealAll() {
+        List<RowBatch> sum = difference.sumOfRuns();
+        int tasks = Math.clamp(
+                sum.size() / LEAST_BATCHES_A_TASK, 1, Math.max(1, env.pool().threads() / 2));
+        long mostBytes = MOST_DEALT_BYTES / tasks / Math.max(dealt.size(), 16);
+        List<Supplier<List<Hand>>> stretches = IntStream.range(0, tasks)
+                .<Supplier<List<Hand>>>mapToObj(task ->
+                        () -> deal(sum.subList(task * sum.size() / tasks, (task + 1) * sum.size() / tasks), mostBytes))
+                .toList();
+        env.compute(Pool.Priority.BULK, stretches, results -> {
+            for (int i = 0; i < dealt.size(); i++) {
+                finish(dealt.get(i), i, results);
+            }
+        });
+    }
+
+    private void finish(Order order, int place, List<List<Hand>> results) {
+        List<Hand> hands = results.stream().map(stretch -> stretch.get(place)).toList();
+        if (hands.stream().anyMatch(hand -> hand.isGivenUp)) {
+            runAlone(order);
+        } else {
+            order.answer.complete(
+                    hands.stream().flatMap(hand -> hand.rows.stream()).toList());
+        }
+    }
+
+    private List<Hand> deal(List<RowBatch> stretch, long mostBytes) {
+        List<Hand> hands =
+                dealt.stream().map(order -> new Hand(order.query.filter())).toList();
+        Sieve<Hand> sieve = new Sieve<>();
+        Map<KeyColumns, Map<Slice, List<Hand>>> keyed = new LinkedHashMap<>();
+        for (Hand hand : hands) {
+            if (hand.filter.keyColumns().isEmpty()) {
+                hand.isGivenUp = !sieve.add(hand, Check.notNull(hand.filter.regions(), "a dealt topic's regions"));
+            } else {
+                keyed.computeIfAbsent(hand.filter.keyColumns(), _ -> new HashMap<>())
+                        .computeIfAbsent(hand.filter.key(), _ -> new ArrayList<>())
+                        .add(hand);
+            }
+        }
+        for (RowBatch rows : stretch) {
+            keyed.forEach((columns, byKey) -> dealByKey(rows, columns, byKey, mostBytes));
+            if (!sieve.owners().isEmpty()
+                    && !sieve.deal(rows, MOST_DEALT_BYTES / 16, (hand, own) -> hand.take(own, mostBytes))) {
+                sieve.owners().forEach(hand -> hand.take(rows, mostBytes));
+            }
+        }
+        return hands;
+    }
+
+    private static void dealByKey(RowBatch rows, KeyColumns columns, Map<Slice, List<Hand>> byKey, long mostBytes) {
+        RowBuilder scratch = new RowBuilder();
+        Map<List<Hand>, RowBatch.Builder> found = new LinkedHashMap<>();
+        for (RowBatch.Cursor row = rows.cursor(); row.next(); ) {
+            List<Hand> hands = byKey.get(columns.keyOf(row, scratch));
+            if (hands != null) {
+                found.computeIfAbsent(hands, _ -> RowBatch.builder()).add(row);
+            }
+        }
+        found.forEach((hands, own) -> {
+            RowBatch candidates = own.build();
+            hands.forEach(hand -> hand.take(candidates, mostBytes));
+        });
+    }
+}
