@@ -17,6 +17,8 @@ import io.freshet.bench.drive.Setup;
 import io.freshet.bench.drive.Sinks;
 import io.freshet.bench.measure.Clock;
 import io.freshet.bench.measure.Meters;
+import io.freshet.bench.profile.Profile;
+import io.freshet.bench.profile.Sampler;
 import io.freshet.bench.scenario.BigFigures;
 import io.freshet.bench.scenario.BigPlan;
 import io.freshet.bench.scenario.BigScript;
@@ -54,6 +56,7 @@ public final class Bench {
      * @param losing the hosts that somebody else will take away during the run
      * @param losingFor how long the load goes on after the measured time, for that
      * @param heavyViews how many {@link HeavyViews} to add once the load has begun
+     * @param isProfiled whether to find out where the time goes, in a cluster on this machine
      */
     public record Options(
             Scenario scenario,
@@ -68,7 +71,8 @@ public final class Bench {
             Duration losingFor,
             int heavyViews,
             Sinks.Plan sinks,
-            BigPlan big) {}
+            BigPlan big,
+            boolean isProfiled) {}
 
     static final Duration CATCH_UP_LIMIT = Duration.ofMinutes(3);
     /** A meeting changes the catalog, after which gateways bind their statements again. */
@@ -81,6 +85,7 @@ public final class Bench {
     private final PrintWriter out;
     private final Gateways gateways;
     private final SplittableRandom random;
+    private final Profile profile;
     private @Nullable BatchFiles batch;
     private List<BigFigures> bigFigures = List.of();
 
@@ -94,6 +99,7 @@ public final class Bench {
                 .losing(options.losing())
                 .writingTo(primaries);
         this.random = new SplittableRandom(options.load().seed());
+        this.profile = options.isProfiled() ? new Sampler(cluster::processes, cluster.insides()) : Profile.OFF;
     }
 
     /** Runs on an empty cluster. {@code beforeRecomputing} may stop it, to leave the oracle the machine's memory. */
@@ -102,8 +108,11 @@ public final class Bench {
         Lumen lumen;
         Timeline timeline;
         Primaries primaries = gateways.primaries();
-        try (BorrowedRows borrowed = new BorrowedRows(gateways, options.load().copy(), history)) {
-            lumen = Lumen.prepare(gateways, options.load(), history, false, data -> prepareBatch(data, history), out);
+        try (profile;
+                BorrowedRows borrowed =
+                        new BorrowedRows(gateways, options.load().copy(), history)) {
+            lumen = Lumen.prepare(
+                    gateways, options.load(), history, false, data -> prepareBatch(data, history), profile, out);
             timeline = drive(lumen, primaries);
             borrowed.catchUp();
         }
@@ -121,7 +130,7 @@ public final class Bench {
         List<Workload.View> views = Stream.concat(load.copy().views(load.workload()).stream(), heavyViews().stream())
                 .toList();
         judge(load.workload(), List.of(history), views, findings, out);
-        return new Report(options, lumen, timeline, primaries, shared.size(), bigFigures);
+        return new Report(options, lumen, timeline, primaries, shared.size(), bigFigures, profile.text());
     }
 
     private Frontier prepareBatch(Dataset data, History history) {
@@ -200,6 +209,9 @@ public final class Bench {
             run.supervisor().sleep(AFTER_MEETING);
         }
         timeline.openWindow();
+        if (batch == null) {
+            profile.begin("The scenario " + options.scenario(), "Under load");
+        }
         lumen.dispatchers().sampleSubscribers(random, options.length());
         Stage stage = new Stage(
                 cluster,
@@ -213,12 +225,13 @@ public final class Bench {
                 timeline);
         options.scenario().play(stage);
         if (batch != null) {
-            bigFigures = BigScript.play(stage, run, options.big(), batch);
+            bigFigures = BigScript.play(stage, run, options.big(), batch, profile);
         }
         run.supervisor()
                 .sleep(options.length()
                         .minusNanos(Clock.now() - run.meters().window().start()));
         timeline.closeWindow();
+        profile.pause();
         if (options.losingFor().isPositive()) {
             timeline.watchLosses(options.losingFor());
         }

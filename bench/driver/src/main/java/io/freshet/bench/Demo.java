@@ -3,6 +3,7 @@ package io.freshet.bench;
 import io.freshet.bench.drive.BenchException;
 import io.freshet.bench.drive.Gateways;
 import io.freshet.bench.measure.Tick;
+import io.freshet.bench.profile.Profile;
 import io.freshet.bench.scenario.Cluster;
 import io.freshet.bench.scenario.Scenario;
 import io.freshet.bench.scenario.Stage;
@@ -31,7 +32,7 @@ public final class Demo implements AutoCloseable {
         this.cluster = cluster;
         this.gateways = WIDEST.route(cluster, List.of(), List.of());
         this.load = load;
-        this.lumen = Lumen.prepare(gateways, load, null, true, _ -> Frontier.EMPTY, out);
+        this.lumen = Lumen.prepare(gateways, load, null, true, _ -> Frontier.EMPTY, Profile.OFF, out);
         lumen.start(new SplittableRandom(load.seed()), Duration.ZERO, out);
         lumen.run().meters().tick();
     }

@@ -11,6 +11,7 @@ import io.freshet.bench.drive.Setup;
 import io.freshet.bench.drive.Supervisor;
 import io.freshet.bench.drive.Writers;
 import io.freshet.bench.measure.Meters;
+import io.freshet.bench.profile.Profile;
 import io.freshet.bench.traffic.Commits;
 import io.freshet.bench.verify.Findings;
 import io.freshet.bench.verify.History;
@@ -32,7 +33,7 @@ public record Lumen(Run run, Commits traffic, Writers writers, Dispatchers dispa
 
     public static Lumen prepare(Gateways gateways, Load load, @Nullable History history, PrintWriter out)
             throws SQLException {
-        return prepare(gateways, load, history, false, _ -> Frontier.EMPTY, out);
+        return prepare(gateways, load, history, false, _ -> Frontier.EMPTY, Profile.OFF, out);
     }
 
     /** {@code loadMore} runs between the load and the views, and gives the positions of any commits that it makes. */
@@ -42,14 +43,18 @@ public record Lumen(Run run, Commits traffic, Writers writers, Dispatchers dispa
             @Nullable History history,
             boolean viewsMayChange,
             Function<Dataset, Frontier> loadMore,
+            Profile profile,
             PrintWriter out)
             throws SQLException {
         Supervisor supervisor = new Supervisor();
         Setup setup = new Setup(gateways, supervisor, load.copy());
         Dataset data = load.generate();
+        profile.begin("The load", "Loading");
         Progress loading = new Progress(out, "Loading %,d rows", data.rowCount());
         Frontier loaded = setup.load(data, history, loading);
         double loadSeconds = loading.finish();
+        profile.finished("tables", loading.parts());
+        profile.pause();
         loaded = loaded.join(loadMore.apply(data));
 
         OtherCopies others = new OtherCopies(gateways, supervisor, load.copy());
@@ -66,9 +71,12 @@ public record Lumen(Run run, Commits traffic, Writers writers, Dispatchers dispa
         List<Workload.View> own = views.stream()
                 .filter(view -> isFirst || !load.copy().shares(view.name()))
                 .toList();
+        profile.begin("The fill", "Filling");
         Progress filling = new Progress(out, "Creating and filling %,d views", own.size());
         setup.fillViews(own, loaded, filling);
         double fillSeconds = filling.finish();
+        profile.finished("views, with their standbys", filling.parts());
+        profile.pause();
         others.meetAt("filled");
 
         Run run = new Run(

@@ -54,6 +54,7 @@ public final class Report {
     private final List<String> wrongAnswers;
     private @Nullable Timeline timeline;
     private List<BigFigures> big = List.of();
+    private String profile = "";
 
     private Report(Copy copy, List<String> wrongAnswers) {
         this.copy = copy;
@@ -67,9 +68,11 @@ public final class Report {
             Timeline timeline,
             @Nullable Primaries primaries,
             int toMerge,
-            List<BigFigures> big) {
+            List<BigFigures> big,
+            String profile) {
         this(options.load().copy(), lumen.run().findings().examples());
         this.timeline = timeline;
+        this.profile = wrongAnswers.isEmpty() ? profile : "";
         this.big = wrongAnswers.isEmpty() ? big : List.of();
         Meters meters = lumen.run().meters();
         values.put(VOID, meters.lateness().whyVoid().orElse(null));
@@ -190,6 +193,11 @@ public final class Report {
     /** The first wrong answers. */
     public List<String> wrongAnswers() {
         return wrongAnswers;
+    }
+
+    /** Where the time went, in Markdown, or nothing if that was not measured. */
+    public String profile() {
+        return profile;
     }
 
     /** One line of JSON. */

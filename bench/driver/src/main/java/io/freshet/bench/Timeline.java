@@ -17,6 +17,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** A benchmark's work of every second: it prints and keeps the latest figures, samples cost, and saves the history. */
 final class Timeline implements AutoCloseable, Stage.Notes {
@@ -31,6 +32,7 @@ final class Timeline implements AutoCloseable, Stage.Notes {
     private final Run run;
     private final Cluster cluster;
     private final PrintWriter out;
+    private final Supplier<Insides> counted;
     private final Cost cost = new Cost();
     private final List<Second> seconds = new CopyOnWriteArrayList<>();
     private final List<Event> events = new CopyOnWriteArrayList<>();
@@ -50,6 +52,7 @@ final class Timeline implements AutoCloseable, Stage.Notes {
         this.run = run;
         this.cluster = cluster;
         this.out = out;
+        this.counted = cluster.insides();
         run.meters().tick();
         timer.scheduleAtFixedRate(run.supervisor().watched(this::tick), 1, 1, TimeUnit.SECONDS);
     }
@@ -61,7 +64,7 @@ final class Timeline implements AutoCloseable, Stage.Notes {
 
     void openWindow() {
         warmUpSeconds = Clock.secondsSince(started);
-        cluster.takeInsides();
+        var _ = counted.get();
         cost.sample(cluster.uses());
         run.meters().window().open();
     }
@@ -69,7 +72,7 @@ final class Timeline implements AutoCloseable, Stage.Notes {
     void closeWindow() {
         run.meters().window().close();
         cost.sample(cluster.uses());
-        insides = cluster.takeInsides();
+        insides = counted.get();
     }
 
     /** Lets the load go on for so long after the window, while somebody takes machines away. */

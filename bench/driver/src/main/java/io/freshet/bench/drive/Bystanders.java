@@ -15,10 +15,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.postgresql.util.PSQLState;
 
 /**
  * Clients that commit to a big statement's source while it runs, each one kind of transaction over and over. They show whether
@@ -29,11 +29,17 @@ public final class Bystanders {
     private static final Duration SHORT_PAUSE = Duration.ofMillis(100);
     private static final Duration LONG_PAUSE = Duration.ofMillis(500);
     private static final Duration LAST_COMMIT_LIMIT = Duration.ofMinutes(3);
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(10);
+    private static final Set<String> TRY_AGAIN = Set.of("40001", "57P03");
     private static final Pattern PARAMETER = Pattern.compile("\\$(\\d+)");
 
     /** Sends one transaction, and returns the nanoseconds until its acknowledgement. */
     private interface Kind {
         long commit(Connection connection) throws SQLException;
+    }
+
+    private interface Attempt {
+        void send() throws SQLException;
     }
 
     private final Run run;
@@ -56,7 +62,9 @@ public final class Bystanders {
         start("same_table_3000_rows", LONG_PAUSE, oneInsert(traffic::bookShipments));
         start("conflicting_1_row", LONG_PAUSE, connection -> {
             long began = Clock.now();
-            big.deleteOne(connection);
+            while (!succeeds(() -> big.deleteOne(connection))) {
+                run.supervisor().sleep(RETRY_PAUSE);
+            }
             return Clock.now() - began;
         });
     }
@@ -124,12 +132,13 @@ public final class Bystanders {
         };
     }
 
-    /** The time includes any repeats after {@code 40001}. */
+    /** The time includes any repeats after a refusal. */
     private long send(Connection connection, List<String> statements, List<Commit> pieces) throws SQLException {
         long began = Clock.now();
         try (Statement sql = connection.createStatement()) {
-            while (!commits(sql, statements, changes(pieces).size())) {
+            while (!succeeds(() -> execute(sql, statements, changes(pieces).size()))) {
                 sql.execute("ROLLBACK");
+                run.supervisor().sleep(RETRY_PAUSE);
             }
         }
         long took = Clock.now() - began;
@@ -137,22 +146,26 @@ public final class Bystanders {
         return took;
     }
 
-    private boolean commits(Statement sql, List<String> statements, int rows) throws SQLException {
+    private void execute(Statement sql, List<String> statements, int rows) throws SQLException {
         int changed = 0;
-        try {
-            for (String statement : statements) {
-                changed += sql.executeUpdate(statement);
-            }
-        } catch (SQLException e) {
-            if (!PSQLState.SERIALIZATION_FAILURE.getState().equals(e.getSQLState())) {
-                throw e;
-            }
-            return false;
+        for (String statement : statements) {
+            changed += sql.executeUpdate(statement);
         }
         if (changed != rows) {
             run.findings().wrong("a transaction of " + rows + " rows beside a big statement changed " + changed);
         }
-        return true;
+    }
+
+    private static boolean succeeds(Attempt attempt) throws SQLException {
+        try {
+            attempt.send();
+            return true;
+        } catch (SQLException e) {
+            if (!TRY_AGAIN.contains(e.getSQLState())) {
+                throw e;
+            }
+            return false;
+        }
     }
 
     private static List<Change> changes(List<Commit> pieces) {

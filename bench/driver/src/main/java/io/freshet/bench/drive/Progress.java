@@ -1,8 +1,11 @@
 package io.freshet.bench.drive;
 
 import io.freshet.bench.measure.Clock;
+import io.freshet.bench.measure.Durations;
 import java.io.PrintWriter;
+import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
 
 /** Tells the user how a step is going, in a line every two seconds at most. */
 public final class Progress {
@@ -12,6 +15,7 @@ public final class Progress {
     private final String step;
     private final long total;
     private final long started = Clock.now();
+    private final Map<String, Long> lastWorked = new HashMap<>();
     private long printed = started;
     private long done;
 
@@ -33,6 +37,18 @@ public final class Progress {
             printed = Clock.now();
             out.println(step + ": " + 100 * done / total + "%");
         }
+    }
+
+    /** Says that a part of the step has not finished before now. */
+    public synchronized void busyWith(String part) {
+        lastWorked.put(part, Clock.now() - started);
+    }
+
+    /** When each part was last {@linkplain #busyWith busy}. */
+    public synchronized Durations.Summary parts() {
+        Durations times = new Durations();
+        lastWorked.forEach(times::add);
+        return times.summary();
     }
 
     /** Ends the step, and returns its length in seconds. */

@@ -77,6 +77,7 @@ public final class Setup {
                     Endpoint server = primaries == null ? gateways.pick(turn) : primaries.endpoint(table.source());
                     try (Connection connection = server.connect()) {
                         Frontier position = copy(connection, copy.table(table), lines);
+                        progress.busyWith(table.qualifiedName());
                         progress.advance(piece.to() - piece.from());
                         return position;
                     }
@@ -106,9 +107,9 @@ public final class Setup {
             connection.setAutoCommit(true);
             long deadline = Clock.now() + FILL_LIMIT.toNanos();
             Set<String> names = views.stream().map(Workload.View::name).collect(Collectors.toSet());
-            for (List<String> waiting = unfilled(sql, names, loaded);
+            for (List<String> waiting = unfilled(sql, names, loaded, progress);
                     !waiting.isEmpty();
-                    waiting = unfilled(sql, names, loaded)) {
+                    waiting = unfilled(sql, names, loaded, progress)) {
                 if (Clock.now() > deadline) {
                     throw new BenchException(waiting.size() + " views never filled, such as " + waiting.getFirst());
                 }
@@ -135,7 +136,8 @@ public final class Setup {
     }
 
     /** Those of these views that are still being built, each with what it waits for. */
-    private static List<String> unfilled(Statement sql, Set<String> names, Frontier loaded) throws SQLException {
+    private static List<String> unfilled(Statement sql, Set<String> names, Frontier loaded, Progress progress)
+            throws SQLException {
         List<String> waiting = new ArrayList<>();
         try (ResultSet view = sql.executeQuery("SELECT name, frontier, settled, waiting_for FROM freshet.views")) {
             while (view.next()) {
@@ -143,6 +145,7 @@ public final class Setup {
                         .withoutLabels();
                 boolean isFilled = !frontier.sources().isEmpty() && frontier.covers(loaded) && view.getBoolean(3);
                 if (!isFilled && names.contains(view.getString(1))) {
+                    progress.busyWith(view.getString(1));
                     waiting.add(view.getString(1) + " (" + view.getString(4) + ")");
                 }
             }

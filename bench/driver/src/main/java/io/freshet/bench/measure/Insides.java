@@ -11,6 +11,7 @@ import org.HdrHistogram.Histogram;
 public final class Insides {
     private final SortedMap<String, Histogram> stages = new TreeMap<>();
     private final SortedMap<String, Long> refusedDeltas = new TreeMap<>();
+    private final Map<String, Map<String, Long>> longest = new TreeMap<>();
     private final LongSummaryStatistics workersCpu = new LongSummaryStatistics();
     private int workersWithLeases;
 
@@ -36,11 +37,21 @@ public final class Insides {
                 Math.round(100 * share * workersCpu.getCount()) / 100.0);
     }
 
-    public void addDurations(String stage, long nanos, long count) {
+    public void addDurations(String node, String stage, long nanos, long count) {
         if (count > 0) {
-            stages.computeIfAbsent(stage, _ -> new Histogram(Percentiles.DIGITS))
-                    .recordValueWithCount(nanos, count);
+            histogramOf(stage).recordValueWithCount(nanos, count);
+            longest.computeIfAbsent(stage, _ -> new TreeMap<>()).merge(node, nanos, Math::max);
         }
+    }
+
+    /** Adds the durations that {@link #stages} sums up. */
+    public void addStages(Insides later) {
+        later.stages.forEach((stage, nanos) -> histogramOf(stage).add(nanos));
+    }
+
+    /** In nanoseconds. */
+    public Map<String, Map<String, Long>> longestByStageAndNode() {
+        return Collections.unmodifiableMap(longest);
     }
 
     public void addRefusals(String reason, long count) {
@@ -59,5 +70,9 @@ public final class Insides {
     /** How many deltas reached a view store and were refused, by reason. */
     public Map<String, Long> refusedDeltas() {
         return Collections.unmodifiableMap(refusedDeltas);
+    }
+
+    private Histogram histogramOf(String stage) {
+        return stages.computeIfAbsent(stage, _ -> new Histogram(Percentiles.DIGITS));
     }
 }

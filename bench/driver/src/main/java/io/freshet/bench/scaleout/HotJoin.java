@@ -3,6 +3,7 @@ package io.freshet.bench.scaleout;
 import io.freshet.bench.drive.BenchException;
 import io.freshet.bench.drive.Progress;
 import io.freshet.bench.measure.Clock;
+import io.freshet.bench.measure.Insides;
 import io.freshet.bench.scenario.Cluster;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.postgresql.PGConnection;
@@ -83,13 +85,14 @@ public final class HotJoin {
 
     private Round timeOneRound(Statement sql) throws SQLException {
         sql.execute("BEGIN; " + quotes.reweighAll());
-        cluster.takeInsides();
+        Supplier<Insides> counted = cluster.insides();
+        var _ = counted.get();
         sql.execute("COMMIT");
         long acknowledged = Clock.now();
         Map<Integer, Quotes.Totals> rows = readOwnWrites(sql);
         Round round = new Round(
                 (double) quotes.shipments() * Clock.SECOND / (Clock.now() - acknowledged),
-                cluster.takeInsides().workers().busiestToMean());
+                counted.get().workers().busiestToMean());
         check(rows);
         return round;
     }

@@ -1,6 +1,5 @@
 package io.freshet.bench.scenario;
 
-import io.freshet.bench.data.Source;
 import io.freshet.bench.drive.BatchFiles;
 import io.freshet.bench.drive.BenchException;
 import io.freshet.bench.drive.BigStatement;
@@ -12,16 +11,13 @@ import io.freshet.bench.measure.Durations;
 import io.freshet.bench.measure.Heaps;
 import io.freshet.bench.measure.Meters;
 import io.freshet.bench.measure.Worst;
-import io.freshet.core.Frontier;
+import io.freshet.bench.profile.Profile;
 import java.io.IOException;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -37,25 +33,25 @@ public final class BigScript {
     private static final int CALM_AFTER = 15;
 
     private static final int SECONDS_DOWN = 4;
-    private static final Duration POLL = Duration.ofMillis(5);
-    private static final Duration ARRIVAL_LIMIT = Duration.ofMinutes(20);
     private static final List<String> BUSY_ROLES = List.of("gateway", "replica", "source", "store", "worker");
 
     private final Stage stage;
     private final Run run;
     private final Meters meters;
     private final BigPlan plan;
+    private final Profile profile;
 
-    private BigScript(Stage stage, Run run, BigPlan plan) {
+    private BigScript(Stage stage, Run run, BigPlan plan, Profile profile) {
         this.stage = stage;
         this.run = run;
         this.meters = run.meters();
         this.plan = plan;
+        this.profile = profile;
     }
 
-    public static List<BigFigures> play(Stage stage, Run run, BigPlan plan, BatchFiles files)
+    public static List<BigFigures> play(Stage stage, Run run, BigPlan plan, BatchFiles files, Profile profile)
             throws SQLException, IOException {
-        BigScript script = new BigScript(stage, run, plan);
+        BigScript script = new BigScript(stage, run, plan, profile);
         List<BigFigures> figures = new ArrayList<>();
         try (BigWriter writer = new BigWriter(run, stage.writers(), stage.gateways(), files, plan.rows())) {
             for (BigStatement statement : plan.statements()) {
@@ -76,23 +72,29 @@ public final class BigScript {
             Bystanders bystanders = new Bystanders(run, stage.writers(), stage.gateways(), stage.traffic(), writer);
             stage.waitSeconds(BYSTANDERS_BEFORE);
             String victim = blow == null ? null : victimOf(blow);
+            Arrivals arrivals = new Arrivals(stage, meters, profile);
             bystanders.forgetTimes();
             var _ = meters.takeWorst();
 
             stage.note(statement.name() + " of " + plan.rows() + " shipments begins");
+            profile.begin("The " + statement.name() + ", until its answer", "While it ran");
             long began = Clock.now();
             CompletableFuture<Long> struck = blow == null ? null : strikeLater(writer, victim, began);
             Optional<BigWriter.Saved> saved = writer.send(statement);
             long ended = Clock.now();
+            profile.begin(
+                    "The " + statement.name() + ", from its answer",
+                    saved.isPresent() ? "Until 90% of the views had it" : "Afterwards");
             Worst before = meters.takeWorst();
             stage.note("the " + statement.name() + (saved.isPresent() ? " is acknowledged" : " is aborted"));
 
             Durations views = new Durations();
-            saved.ifPresent(commit -> awaitViews(commit.position(), ended, views));
+            saved.ifPresent(commit -> arrivals.await(commit.position(), ended, views));
             SequencedMap<String, Durations.Summary> commits = bystanders.finish();
             saved.ifPresent(commit -> writer.record(statement, commit));
             String blowDealt = struck == null ? null : describe(victim, struck.join(), began, ended, saved.isPresent());
             stage.waitSeconds(CALM_AFTER);
+            profile.pause();
             return new BigFigures(
                     statement.name(),
                     plan.rows(),
@@ -111,20 +113,6 @@ public final class BigScript {
         heaps.sample(stage.cluster().heaps().stream()
                 .filter(use -> BUSY_ROLES.contains(use.role()))
                 .toList());
-    }
-
-    private void awaitViews(Frontier commit, long acknowledged, Durations times) {
-        Set<String> waiting = new HashSet<>(meters.viewsOf(Source.SHIPMENTS.sqlName()));
-        while (!waiting.isEmpty()) {
-            long waited = Clock.now() - acknowledged;
-            if (waited > ARRIVAL_LIMIT.toNanos()) {
-                throw new BenchException(waiting.size() + " views have not reached " + commit + " in " + ARRIVAL_LIMIT);
-            }
-            Set<String> behind = Set.copyOf(meters.viewsBehind(commit));
-            waiting.stream().filter(view -> !behind.contains(view)).forEach(view -> times.add(view, waited));
-            waiting.retainAll(behind);
-            stage.supervisor().sleep(POLL);
-        }
     }
 
     private @Nullable String victimOf(BigPlan.Blow blow) {

@@ -3,12 +3,15 @@ package io.freshet.bench.scenario;
 import io.freshet.bench.measure.Cost;
 import io.freshet.bench.measure.Heaps;
 import io.freshet.bench.measure.Insides;
+import io.freshet.bench.measure.NodeProcess;
 import io.freshet.bench.wire.Endpoint;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster under test, as its operator controls it. Nodes are named and given roles as in {@code freshet status}. */
@@ -36,11 +39,17 @@ public interface Cluster {
     /** Each node's heap, as of its last heartbeat. */
     List<Heaps.Use> heaps();
 
-    /** The workers that compute a view, those that hold its lease first. */
-    List<String> workersOf(String view);
+    /** The nodes that run on this machine, and this process too. */
+    List<NodeProcess> processes();
 
-    /** What the nodes have counted since the last call. A node that was killed in between takes its counts with it. */
-    Insides takeInsides();
+    /** For each view, the workers that compute it, those that hold its lease first. */
+    Map<String, List<String>> workersOfViews();
+
+    /** How far these voters and replicas of a source have come, if they answer. */
+    Map<String, Long> positions(List<String> nodes);
+
+    /** Gives what the nodes have counted since it was last asked. A node that was killed in between takes its counts with it. */
+    Supplier<Insides> insides();
 
     /** Kills a node, and returns when it has been started again, that many seconds later, and has caught up. */
     void kill(String node, int secondsDown) throws IOException;

@@ -5,6 +5,7 @@ import static io.freshet.cli.CommandException.require;
 import io.freshet.bench.measure.Cost;
 import io.freshet.bench.measure.Heaps;
 import io.freshet.bench.measure.Insides;
+import io.freshet.bench.measure.NodeProcess;
 import io.freshet.bench.scenario.Cluster;
 import io.freshet.bench.wire.Endpoint;
 import io.freshet.cli.machines.Placer;
@@ -13,6 +14,7 @@ import io.freshet.cli.status.Admin;
 import io.freshet.cli.status.ClusterStatus;
 import io.freshet.cli.status.Deadline;
 import io.freshet.cli.status.Logins;
+import io.freshet.cli.status.ViewStatus;
 import io.freshet.consensus.member.Member;
 import io.freshet.runtime.admin.Ailment;
 import io.freshet.runtime.admin.Readings;
@@ -33,6 +35,8 @@ import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A cluster, in one folder or on several machines, as the benchmark's scenarios control it. */
@@ -43,7 +47,6 @@ public final class BenchCluster implements Cluster, AutoCloseable {
 
     private final LocalCluster cluster;
     private final Admin admin;
-    private final Map<String, Readings> lastReadings = new HashMap<>();
 
     public BenchCluster(LocalCluster cluster) {
         this.cluster = cluster;
@@ -90,15 +93,40 @@ public final class BenchCluster implements Cluster, AutoCloseable {
     }
 
     @Override
-    public List<String> workersOf(String view) {
-        return status().views().stream()
-                .filter(each -> each.name().equals(view))
-                .flatMap(each -> each.workers().stream())
+    public List<NodeProcess> processes() {
+        Stream<NodeProcess> nodes = admin.config().nodes().stream()
+                .flatMap(node -> cluster.processes().find(node.name()).stream()
+                        .map(process -> new NodeProcess(node.name(), node.role().label(), process.pid())));
+        return Stream.concat(
+                        nodes,
+                        Stream.of(new NodeProcess(
+                                Cost.DRIVER,
+                                Cost.DRIVER,
+                                ProcessHandle.current().pid())))
                 .toList();
     }
 
     @Override
-    public Insides takeInsides() {
+    public Map<String, List<String>> workersOfViews() {
+        return status().views().stream().collect(Collectors.toMap(ViewStatus::name, ViewStatus::workers));
+    }
+
+    @Override
+    public Map<String, Long> positions(List<String> nodes) {
+        Map<String, Long> positions = new HashMap<>();
+        admin.client()
+                .status(nodes, ROLL_PATIENCE)
+                .forEach((node, report) -> positions.put(node, report.status().position()));
+        return positions;
+    }
+
+    @Override
+    public Supplier<Insides> insides() {
+        Map<String, Readings> lastReadings = new HashMap<>();
+        return () -> insidesSince(lastReadings);
+    }
+
+    private Insides insidesSince(Map<String, Readings> lastReadings) {
         Insides insides = new Insides();
         for (Readings now : admin.client().readings(READING_LIMIT)) {
             String process = now.node().name() + "/" + now.pid();
@@ -110,7 +138,8 @@ public final class BenchCluster implements Cluster, AutoCloseable {
             now.stages().forEach((stage, counts) -> {
                 long[] earlier = before.stages().getOrDefault(stage, new long[counts.length]);
                 for (int bucket = 0; bucket < counts.length; bucket++) {
-                    insides.addDurations(stage, Readings.limitNanos(bucket), counts[bucket] - earlier[bucket]);
+                    insides.addDurations(
+                            now.node().name(), stage, Readings.limitNanos(bucket), counts[bucket] - earlier[bucket]);
                 }
             });
             now.refusedDeltas()

@@ -156,6 +156,9 @@ final class BenchCommand extends LumenCommand {
             description = "Add N views to each copy of Lumen that each need much of a worker.")
     private int heavyViews;
 
+    @Option(names = "--profile", description = "Print where the time went, by stage, node and thread.")
+    private boolean profile;
+
     @Mixin
     private final ReportOptions result = new ReportOptions();
 
@@ -198,6 +201,9 @@ final class BenchCommand extends LumenCommand {
         require(
                 !postgres.isUsed() || (scenario == Scenario.STEADY && copies == 1),
                 "PostgreSQL sources need the steady scenario and one copy");
+        require(
+                !profile || (on == null && copies == 1),
+                "--profile needs a cluster of the benchmark's own, and one copy");
         require(on != null || losing.isEmpty(), "--losing needs --on");
         require(
                 !oneFirm || (copies > 1 && heavyViews == 0),
@@ -240,7 +246,8 @@ final class BenchCommand extends LumenCommand {
                         Duration.ofSeconds(losingFor),
                         heavyViews,
                         sinkPlan,
-                        big.plan(scenario, load.scale())))
+                        big.plan(scenario, load.scale()),
+                        profile))
                 .toList();
     }
 

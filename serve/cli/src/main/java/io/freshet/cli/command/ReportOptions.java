@@ -12,6 +12,7 @@ final class ReportOptions {
 
     void print(Report report, PrintWriter out, PrintWriter err) {
         report.whyVoid().ifPresent(why -> err.println("This run is void, because " + why + "."));
+        out.print(report.profile());
         out.println(json ? report.json() : report.text());
         if (!report.wrongAnswers().isEmpty()) {
             throw new CommandException("the run has no figures, because of wrong answers such as: "
