@@ -72,7 +72,9 @@ public record BigFigures(
     private String worstCommits(String family) {
         return commits.entrySet().stream()
                 .filter(kind -> kind.getKey().startsWith(family))
-                .map(kind -> kind.getValue().count() == 0 ? "none" : Long.toString(Math.round(kind.getValue().lastMs())))
+                .map(kind -> kind.getValue().count() == 0
+                        ? "none"
+                        : Long.toString(Math.round(kind.getValue().lastMs())))
                 .collect(Collectors.joining("/"));
     }
 }

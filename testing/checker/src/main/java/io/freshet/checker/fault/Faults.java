@@ -59,7 +59,8 @@ public final class Faults {
                 .filter(name -> !UNTIMETABLED.contains(name)
                         && !name.contains("/")
                         && !name.endsWith("@compaction")
-                        && !name.endsWith("@streamed-step"))
+                        && !name.endsWith("@streamed-step")
+                        && !name.endsWith("@open-transactions"))
                 .toList();
     }
 
@@ -153,6 +154,8 @@ public final class Faults {
         all.put("restore-stores", new Entry(Restores::stores, 90));
         all.put("stuck-subscribers", new Entry(Scripts::stuckSubscribers, 60));
         all.put("huge-transaction", new Entry(Scripts::hugeTransaction, 90));
+        all.put("open-transactions/alone", new Entry(stage -> OpenTransactions.alone(stage, false), 0));
+        all.put("open-transactions/with-ddl", new Entry(stage -> OpenTransactions.alone(stage, true), 0));
         for (SinkFault fault : SinkFault.values()) {
             all.put("sinks/" + nameOf(fault), new Entry(fault, 0));
         }

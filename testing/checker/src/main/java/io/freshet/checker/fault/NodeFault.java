@@ -25,6 +25,7 @@ record NodeFault(Blow blow, Target target, During during) implements Fault {
         NOTHING,
         BIG_TRANSACTION,
         STREAMED_STEP,
+        OPEN_TRANSACTIONS,
         FILL,
         DDL,
         GRANTS,
@@ -61,6 +62,7 @@ record NodeFault(Blow blow, Target target, During during) implements Fault {
                         usual.and(new Limits(List.of(source), List.of(source), List.of())));
             }
             case STREAMED_STEP -> duringStreamedStep(stage, node, usual);
+            case OPEN_TRANSACTIONS -> OpenTransactions.struck(stage, blow, node, sourceOf(stage, node), usual);
             case FILL, DDL -> {
                 boolean isHeavy = during == During.FILL && stage.setting().hasLumen();
                 yield interrupt(stage, node, clients -> new Scaffolder(clients, isHeavy), usual);

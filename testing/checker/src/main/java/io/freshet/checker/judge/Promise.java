@@ -17,6 +17,7 @@ public enum Promise {
     PRESENT_STATE,
     RESUMABLE,
     ATOMIC,
+    COMMITTED_ONLY,
     SENT_ONCE,
     CATALOG,
     REPLACED,
