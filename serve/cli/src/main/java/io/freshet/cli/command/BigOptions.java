@@ -16,7 +16,7 @@ final class BigOptions {
     private static final int USUAL_ROWS = 1_000_000;
 
     /** Most of the way through a statement, at the pace of a source on 32 cores. */
-    private static final long USUAL_NANOS_A_ROW = 1500;
+    private static final long USUAL_NANOS_A_ROW = 3500;
 
     @Option(
             names = "--big",
@@ -40,7 +40,7 @@ final class BigOptions {
     @Option(
             names = "--big-fault-after",
             paramLabel = "MS",
-            description = "When, from that statement's start. The default is 1,500 for each million rows.")
+            description = "When, from that statement's start. The default is 3,500 for each million rows.")
     private @Nullable Integer blowAfter;
 
     /** The scenario to play, if the user named none. */
