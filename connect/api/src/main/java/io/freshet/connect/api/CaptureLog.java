@@ -1,7 +1,9 @@
 package io.freshet.connect.api;
 
+import io.freshet.source.BigTransaction;
 import io.freshet.source.SourceProbe;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,9 @@ public interface CaptureLog {
 
     /** As {@link SourceProbe#summarize}, but the head is the log's, which trails the upstream's. */
     void summarize(Duration timeout, Consumer<Optional<SourceProbe.Summary>> callback);
+
+    /** As {@link SourceProbe#watchBigTransactions}, but no seal waits. */
+    default void watchBigTransactions(Consumer<List<BigTransaction>> listener) {}
 
     void close();
 }

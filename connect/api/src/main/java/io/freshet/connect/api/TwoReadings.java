@@ -1,8 +1,10 @@
 package io.freshet.connect.api;
 
 import io.freshet.core.Check;
+import io.freshet.source.BigTransaction;
 import io.freshet.source.SourceProbe;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -46,6 +48,11 @@ public final class TwoReadings<R> implements SourceProbe {
     @Override
     public void summarize(Duration timeout, Consumer<Optional<Summary>> callback) {
         log.summarize(timeout, callback);
+    }
+
+    @Override
+    public void watchBigTransactions(Consumer<List<BigTransaction>> listener) {
+        log.watchBigTransactions(listener);
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.freshet.postgres.server.Timeline;
 import io.freshet.postgres.server.Visibility;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
+import io.freshet.source.BigTransaction;
 import io.freshet.source.SourceProbe;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -89,6 +90,11 @@ public final class PostgresProbe implements SourceProbe {
     @Override
     public void summarize(Duration timeout, Consumer<Optional<Summary>> callback) {
         capture.summarize(timeout, callback);
+    }
+
+    @Override
+    public void watchBigTransactions(Consumer<List<BigTransaction>> listener) {
+        capture.watchBigTransactions(listener);
     }
 
     @Override

@@ -98,9 +98,23 @@ public sealed interface LogEntry {
      *
      * @param positions one for each transaction, ascending
      * @param head there is no other transaction up to this position
+     * @param spoilsPieces true if they change a row of the big transaction that is open, which then can't commit as it was logged
      */
     @Tag(4)
-    record SparseCommits(long[] positions, int[] ends, byte[] changes, long head) implements LogEntry {}
+    record SparseCommits(
+            long[] positions,
+            int[] ends,
+            byte[] changes,
+            long head,
+            @Since(7) @Nullable Boolean spoilsPieces) implements LogEntry {
+        public SparseCommits(long[] positions, int[] ends, byte[] changes, long head) {
+            this(positions, ends, changes, head, null);
+        }
+
+        public SparseCommits spoilingPieces() {
+            return new SparseCommits(positions, ends, changes, head, true);
+        }
+    }
 
     /** A {@link Seal} of a source whose positions are sparse. */
     @Tag(5)
@@ -180,9 +194,11 @@ public sealed interface LogEntry {
         }
     }
 
-    /** Whether it forgets the open big transaction that has this first entry. */
+    /** Whether it means that the open big transaction which has this first entry will never commit. */
     default boolean discards(long start) {
-        return this instanceof Discard || (this instanceof Abort abort && abort.start() == start);
+        return this instanceof Discard
+                || (this instanceof Abort abort && abort.start() == start)
+                || (this instanceof SparseCommits commits && commits.spoilsPieces() != null);
     }
 
     /** The entry as replicas need it. */

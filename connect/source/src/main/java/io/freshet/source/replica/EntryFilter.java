@@ -51,7 +51,11 @@ final class EntryFilter {
             case LogEntry.SparseCommits commits -> {
                 int[] ends = commits.ends().clone();
                 yield new LogEntry.SparseCommits(
-                        commits.positions(), ends, cut(commits.changes(), ends), commits.head());
+                        commits.positions(),
+                        ends,
+                        cut(commits.changes(), ends),
+                        commits.head(),
+                        commits.spoilsPieces());
             }
             case LogEntry.Piece piece ->
                 new LogEntry.Piece(

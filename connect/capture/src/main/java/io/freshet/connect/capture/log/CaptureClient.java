@@ -5,9 +5,11 @@ import io.freshet.connect.api.ReusedPositions;
 import io.freshet.connect.api.SourceStatus;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.core.Check;
+import io.freshet.core.ClusterVersion;
 import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
+import io.freshet.source.BigTransaction;
 import io.freshet.source.SourceProbe;
 import io.freshet.source.SourceProbe.Verdict;
 import java.time.Duration;
@@ -48,6 +50,8 @@ public final class CaptureClient implements CaptureLog {
     private @Nullable ReusedPositions reused;
     private @Nullable Timer askingAgain;
     private Runnable onStatus = () -> {};
+    private @Nullable Consumer<List<BigTransaction>> onBigTransactions;
+    private boolean isWatchingBig;
     private long judgedAtNanos;
     private long nextId;
 
@@ -109,6 +113,7 @@ public final class CaptureClient implements CaptureLog {
     public void judge(byte[] readings, Consumer<Verdict> callback) {
         long id = nextId++;
         judgedAtNanos = env.nanoTime();
+        startWatchingBig();
         if (link.send(new CaptureProtocol.Judge(id, readings))) {
             judging.put(id, callback);
         } else {
@@ -121,6 +126,25 @@ public final class CaptureClient implements CaptureLog {
         long id = nextId++;
         questions.put(id, new Question(callback, env.schedule(timeout, () -> answer(id, Optional.empty()))));
         link.send(new CaptureProtocol.Summarize(id));
+    }
+
+    @Override
+    public void watchBigTransactions(Consumer<List<BigTransaction>> listener) {
+        onBigTransactions = listener;
+        startWatchingBig();
+    }
+
+    /** It is tried with each pair of readings too, since the cluster's version may rise during a session. */
+    private void startWatchingBig() {
+        if (!isWatchingBig && onBigTransactions != null && ClusterVersion.spoken() >= 7) {
+            isWatchingBig = link.send(new CaptureProtocol.WatchBigTransactions());
+        }
+    }
+
+    private void tellOfBig(List<BigTransaction> open) {
+        if (onBigTransactions != null) {
+            onBigTransactions.accept(open);
+        }
     }
 
     @Override
@@ -163,6 +187,8 @@ public final class CaptureClient implements CaptureLog {
     private final class Session implements LeaderLink.Listener<CaptureProtocol.Reply> {
         @Override
         public void onConnected(String leader) {
+            isWatchingBig = false;
+            startWatchingBig();
             questions.keySet().forEach(id -> link.send(new CaptureProtocol.Summarize(id)));
         }
 
@@ -181,6 +207,7 @@ public final class CaptureClient implements CaptureLog {
                             checked.reused() == null ? reused : checked.reused().and(reused);
                     onChecked(checked.id());
                 }
+                case CaptureProtocol.BigTransactions(List<BigTransaction> open) -> tellOfBig(open);
                 case CaptureProtocol.Summarized summarized ->
                     answer(summarized.id(), Optional.of(summarized.summary()));
                 case CaptureProtocol.Judged judged ->
@@ -191,6 +218,7 @@ public final class CaptureClient implements CaptureLog {
         @Override
         public void onDisconnected() {
             status = null;
+            tellOfBig(List.of());
             List<Consumer<Verdict>> cutShort = List.copyOf(judging.values());
             judging.clear();
             cutShort.forEach(callback -> callback.accept(new Verdict.Moved()));

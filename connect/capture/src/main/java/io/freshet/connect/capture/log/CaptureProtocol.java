@@ -4,14 +4,17 @@ import io.freshet.connect.api.ReusedPositions;
 import io.freshet.connect.api.SourceStatus;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.core.codec.Replaces;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.ForwardingEnv;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.Protocol;
+import io.freshet.source.BigTransaction;
 import io.freshet.source.SourceProbe;
 import java.util.HexFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Between a controller or gateway and the leader of a followed source's log. */
@@ -47,6 +50,11 @@ public final class CaptureProtocol {
     @SuppressWarnings("ArrayRecordComponent") // None is compared.
     public record Judge(long id, byte[] readings) implements Request {}
 
+    /** Asks for {@link BigTransactions}, for the rest of the session. */
+    @Tag(150)
+    @Since(7)
+    record WatchBigTransactions() implements Request {}
+
     @Tag(2)
     record Summarize(long id) implements Request {}
 
@@ -58,6 +66,10 @@ public final class CaptureProtocol {
 
     @Tag(1)
     record Judged(long id, SourceProbe.Verdict verdict) implements Reply {}
+
+    @Tag(150)
+    @Since(7)
+    record BigTransactions(List<BigTransaction> open) implements Reply {}
 
     @Tag(2)
     record Summarized(long id, SourceProbe.Summary summary) implements Reply {}

@@ -241,7 +241,8 @@ final class CapturedTables {
                 int count = entry.positions().length;
                 lastCommit = count == 0 ? lastCommit : entry.positions()[count - 1];
                 cursor = commits.cursor() == null || resolver.misfit() != null ? cursor : commits.cursor();
-                yield noteMisfit(entry);
+                yield noteMisfit(
+                        commits.marksSpoiling() != null && resolver.spoiled() != null ? entry.spoilingPieces() : entry);
             }
             case Command.Piece piece -> noteMisfit(resolver.piece(piece.edits(), pool));
             case Command.Draft draft -> resolver.draft(draft.edits(), pool);

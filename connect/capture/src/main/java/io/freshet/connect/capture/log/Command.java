@@ -3,6 +3,7 @@ package io.freshet.connect.capture.log;
 import io.freshet.connect.api.Cursor;
 import io.freshet.connect.api.Edits;
 import io.freshet.connect.api.KeyBound;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.codec.Codec;
 import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
@@ -20,6 +21,7 @@ public sealed interface Command {
      *
      * @param upto there is no other up to here
      * @param cursor null if it is as before
+     * @param marksSpoiling true if the entry is to say so when they change a row of the draft
      */
     @Tag(1)
     record Commits(
@@ -28,7 +30,13 @@ public sealed interface Command {
             int[] ends,
             byte[] edits,
             long upto,
-            @Nullable Cursor cursor) implements Command {}
+            @Nullable Cursor cursor,
+            @Since(7) @Nullable Boolean marksSpoiling)
+            implements Command {
+        public Commits(long[] positions, int[] ids, int[] ends, byte[] edits, long upto, @Nullable Cursor cursor) {
+            this(positions, ids, ends, edits, upto, cursor, ClusterVersion.spoken() >= 7 ? Boolean.TRUE : null);
+        }
+    }
 
     /** Part of a big transaction. */
     @Tag(2)

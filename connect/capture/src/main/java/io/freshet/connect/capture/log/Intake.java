@@ -48,6 +48,7 @@ public final class Intake {
     private final ReplicatedGroup<Boolean> group;
     private final CapturedTables tables;
     private final Verdicts verdicts;
+    private final DraftReports drafts;
     private final Set<Link<CaptureProtocol.Reply>> clients = new LinkedHashSet<>();
     /** What is to be done once the commands proposed so far have been applied, by their count. */
     private final Deque<Map.Entry<Long, Runnable>> afterApplying = new ArrayDeque<>();
@@ -67,6 +68,7 @@ public final class Intake {
         this.env = env;
         this.group = group;
         this.tables = tables;
+        this.drafts = new DraftReports(env);
         this.feeds = newFeeds();
         this.verdicts = new Verdicts(tables.standing());
     }
@@ -75,6 +77,7 @@ public final class Intake {
     public void append(byte[] command) {
         if (!stopped) {
             unapplied.add(command);
+            drafts.onAppended(applied + unapplied.size());
             if (givingUp == null) {
                 group.propose(command, _ -> {});
             }
@@ -219,6 +222,7 @@ public final class Intake {
     void onApplied(Command command, @Nullable LogEntry entry) {
         unapplied.remove();
         applied++;
+        drafts.onApplied(applied, command, entry, tables.database());
         verdicts.onApplied(command, tables.standing());
         if (entry != null && givingUp == null) {
             feeds.sendNow();
@@ -241,6 +245,7 @@ public final class Intake {
             public void onMessage(CaptureProtocol.Request request) {
                 switch (request) {
                     case CaptureProtocol.Judge judge -> verdicts.ask(judge, link, Check.notNull(feeder, "the feeder"));
+                    case CaptureProtocol.WatchBigTransactions _ -> drafts.watch(link);
                     case CaptureProtocol.Summarize(long id) ->
                         whenConfirmed(() -> link.send(new CaptureProtocol.Summarized(id, summary())));
                     case CaptureProtocol.CheckHistory(long id) ->
@@ -289,6 +294,7 @@ public final class Intake {
         stopped = true;
         unapplied.clear();
         afterApplying.clear();
+        drafts.end();
         if (givingUp == null) {
             feeds.stop();
         } else {
