@@ -124,6 +124,15 @@ public final class Storage {
         }
     }
 
+    /** Runs the action once there is {@linkplain #hasRoomToSpare room to spare}, which may be at once. */
+    public void whenRoomToSpare(Runnable action) {
+        if (hasRoomToSpare()) {
+            action.run();
+        } else {
+            waitingForRoom.add(() -> whenRoomToSpare(action));
+        }
+    }
+
     /**
      * Saves maps on disk for images that were taken in this turn of the loop. No later spill reaches them first.
      *

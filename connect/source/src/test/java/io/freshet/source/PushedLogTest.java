@@ -8,6 +8,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -121,6 +122,40 @@ class PushedLogTest {
         load(70_001, 70_010);
         assertThat(reader.catchUp()).isEqualTo(10);
         assertThat(readsAlone()).isEqualTo(atFirst + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1 << 20, 1 << 30})
+    void aReaderStopsBeforeASealUnlessItSelectsNoneOfItsTables(long memoryBytes) {
+        start(memoryBytes);
+        Reader holder = new Reader("t", KeyRange.ALL, 0, 1);
+        Reader other = new Reader("wide", KeyRange.ALL, 0);
+        load(1, 10);
+        holder.catchUp();
+        other.catchUp();
+        List<Long> seals = new ArrayList<>();
+        List<SourceChanges.Stop> stops = new ArrayList<>();
+        source.probe.watchBigTransactions(open -> {
+            if (!open.isEmpty() && stops.isEmpty()) {
+                stops.add(holder.stream.stopAtSeal(open.getFirst().id(), seals::add));
+                stops.add(other.stream.stopAtSeal(open.getFirst().id(), seals::add));
+            }
+        });
+        load(11, 60_010);
+        long sealed = head;
+        load(70_001, 70_010);
+        double alone = readsAlone();
+        assertThat(other.catchUp()).isZero();
+        assertThat(readsAlone()).isEqualTo(alone);
+
+        Collected rows = new Collected();
+        holder.stream.changes(holder.position, head, rows);
+        source.sim.runFor(Duration.ofSeconds(1));
+        assertThat(seals).containsExactly(sealed);
+        assertThat(rows.entries).isZero();
+        stops.getFirst().goOn();
+        source.sim.runUntil(rows::hasEnded);
+        assertThat(rows.entries).isEqualTo(60_010);
     }
 
     @ParameterizedTest

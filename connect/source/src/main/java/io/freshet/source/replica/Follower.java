@@ -156,6 +156,13 @@ final class Follower {
         });
     }
 
+    /** Lets the primary pace a big transaction's pieces. */
+    void report(FeedProtocol.Replayed replayed) {
+        if (relay == null && primary.isWritable()) {
+            primary.send(replayed);
+        }
+    }
+
     /** While a peer that is away may have a past that this log lacks, the voters must keep what that peer lacks. */
     private void tell(FeedProtocol.Synced report) {
         if (search == null || search.isOver()) {

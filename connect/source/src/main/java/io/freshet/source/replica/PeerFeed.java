@@ -33,7 +33,11 @@ final class PeerFeed implements Link.Listener<FeedProtocol.Request> {
             case FeedProtocol.Tail tail -> tail.from();
             // Only the sequence number of this is used.
             case FeedProtocol.Past _ -> new LogPoint(log.marks().getFirst().sequence(), 0, 0);
-            case FeedProtocol.Copy _, FeedProtocol.Synced _, FeedProtocol.Witness _, FeedProtocol.Extent _ -> null;
+            case FeedProtocol.Copy _,
+                    FeedProtocol.Synced _,
+                    FeedProtocol.Replayed _,
+                    FeedProtocol.Witness _,
+                    FeedProtocol.Extent _ -> null;
         };
         if (request instanceof FeedProtocol.Extent && vouchedFor.getAsBoolean()) {
             link.send(new FeedProtocol.Kept(

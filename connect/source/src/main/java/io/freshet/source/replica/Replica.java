@@ -1,6 +1,7 @@
 package io.freshet.source.replica;
 
 import io.freshet.core.Check;
+import io.freshet.core.ClusterVersion;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.health.Health;
@@ -49,6 +50,7 @@ public final class Replica {
     /** Set while {@link #database} has no tables and only keeps its place in the log, because it can't be trusted. */
     private @Nullable Recopy recopy;
 
+    private boolean hasNewPieces;
     private long nextMendingNanos;
 
     public Replica(Env env) {
@@ -146,6 +148,7 @@ public final class Replica {
             new BulkLoad(env.pool(), storage).replay(database, load);
         }
         database.apply(entry);
+        hasNewPieces |= entry.entry() instanceof LogEntry.Piece;
         pusher.onApplied(entry);
         storage.noteWritten(entry.byteSize());
         housekeeper.onApplied(entry.entry());
@@ -156,6 +159,16 @@ public final class Replica {
         takeRecopied();
         readers.onReplayed();
         pusher.onReplayed(database.point(), readable() >= 0);
+        if (hasNewPieces) {
+            reportPieces();
+        }
+    }
+
+    private void reportPieces() {
+        hasNewPieces = false;
+        if (builtIn && follower != null && database.hasStaged() && ClusterVersion.spoken() >= 7) {
+            follower.report(new FeedProtocol.Replayed(database.point().sequence(), !storage.hasRoomToSpare()));
+        }
     }
 
     /** Gives up the state and the log, which nobody can continue, and starts again from this database. */
@@ -252,6 +265,7 @@ public final class Replica {
 
     private void beat() {
         readers.beat();
+        reportPieces();
         peers.removeIf(peer -> !peer.isOpen());
         if (follower != null && follower.isFed()) {
             peers.forEach(PeerFeed::beat);

@@ -12,16 +12,9 @@ public final class Housekeeper {
     /** About what a page of work adds to the maps. */
     private static final int PAGE_BYTES = 64 << 10;
 
-    /** The views need the cores first: merging a million rows takes one for seconds, on every voter and replica. */
-    private static final Duration AFTER_THE_VIEWS = Duration.ofSeconds(4);
-
-    /** Fewer pieces are merged sooner than anybody would notice. */
-    private static final int MANY_PIECES = 128;
-
     private final Env env;
     private final Storage storage;
     private final Supplier<Database> database;
-    private int pieces;
     private boolean scheduled;
 
     public Housekeeper(Env env, Storage storage, Supplier<Database> database) {
@@ -33,17 +26,7 @@ public final class Housekeeper {
     /** To be called after each entry that is applied. */
     public void onApplied(LogEntry entry) {
         switch (entry) {
-            case LogEntry.Piece _ -> pieces++;
-            case LogEntry.Discard _, LogEntry.Abort _ -> pieces = 0;
-            case LogEntry.Sealing _ -> {
-                if (pieces >= MANY_PIECES) {
-                    env.schedule(AFTER_THE_VIEWS, this::wake);
-                } else {
-                    wake();
-                }
-                pieces = 0;
-            }
-            case LogEntry.Index _ -> wake();
+            case LogEntry.Sealing _, LogEntry.Index _ -> wake();
             case LogEntry.Load load -> storage.noteWritten(RowBlock.plainBytesOf(load.blocks()));
             default -> {}
         }
@@ -53,7 +36,7 @@ public final class Housekeeper {
     public void wake() {
         if (!scheduled) {
             scheduled = true;
-            env.schedule(Duration.ZERO, () -> storage.whenRoom(this::work));
+            env.schedule(Duration.ZERO, () -> storage.whenRoomToSpare(this::work));
         }
     }
 

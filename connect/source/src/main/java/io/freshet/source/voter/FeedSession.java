@@ -75,6 +75,7 @@ final class FeedSession implements Link.Listener<FeedProtocol.Request> {
                     feeds.onSynced(sequence);
                 }
             }
+            case FeedProtocol.Replayed report -> feeds.onReplayed(link.peer(), report);
             case FeedProtocol.Follow follow -> follow(follow.from());
             case FeedProtocol.Tail tail -> follow(tail.from());
             case FeedProtocol.Past _, FeedProtocol.Extent _ -> refuse();

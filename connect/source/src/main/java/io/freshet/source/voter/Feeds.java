@@ -32,6 +32,7 @@ public final class Feeds {
     private final LongConsumer logDelivered;
     private final List<FeedSession> sessions = new ArrayList<>();
     private final Map<String, LogPoint> witnesses = new HashMap<>();
+    private @Nullable PiecePace pace;
     private @Nullable Timer due;
     private long noted;
     private boolean undoubted;
@@ -72,6 +73,16 @@ public final class Feeds {
         if (sequence > noted && window.isWorthNoting(sequence)) {
             noted = sequence;
             logDelivered.accept(sequence);
+        }
+    }
+
+    void reportTo(PiecePace pieces) {
+        pace = pieces;
+    }
+
+    void onReplayed(String replica, FeedProtocol.Replayed report) {
+        if (pace != null) {
+            pace.onReplayed(replica, report.sequence(), report.isTight());
         }
     }
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shares the loop among the {@link Lane}'s jobs. In each round the short ones get one turn, first come first served, so that few of them
- * overlap and conflict. The long ones get another, each in its turn.
+ * overlap and conflict. The long ones get another, each in its turn, unless the maps are short of room.
  */
 final class LaneTurns {
     /** One job at a time may gather more rows than this for its answer, since the heap has room for only one such. */
@@ -82,15 +82,15 @@ final class LaneTurns {
 
     private void takeRound() {
         isAwake = false;
-        boolean hasRoom = storage.hasRoom();
-        spareBytes = hasRoom ? SPARE_BYTES : spareBytes;
+        spareBytes = storage.hasRoom() ? SPARE_BYTES : spareBytes;
+        boolean isTight = !storage.hasRoomToSpare();
         boolean hasMore = spareBytes > 0 && serveShort();
-        hasMore |= hasRoom && serveLong();
+        hasMore |= !isTight && serveLong();
         if (hasMore) {
             wake(isCrowded);
-        } else if (!hasRoom && !awaitsRoom) {
+        } else if (isTight && !awaitsRoom) {
             awaitsRoom = true;
-            storage.whenRoom(() -> {
+            storage.whenRoomToSpare(() -> {
                 awaitsRoom = false;
                 wake(isCrowded);
             });

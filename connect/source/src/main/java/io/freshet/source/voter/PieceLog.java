@@ -3,6 +3,7 @@ package io.freshet.source.voter;
 import io.freshet.core.ClusterVersion;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
+import io.freshet.runtime.Env;
 import io.freshet.source.BigTransaction;
 import io.freshet.source.execute.Workspace;
 import io.freshet.source.log.Changes;
@@ -15,17 +16,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Logs one big transaction's changes as pieces, between other commits. */
 final class PieceLog {
-    private static final int PIECE_BYTES = 128 << 10;
-
     /** A transaction that is just big enough to be prepared has this many pieces at least. */
     private static final int LEAST_PIECES = 10;
 
-    /** Other commits queue behind pieces on the way to the disks, so only a few are sent ahead. */
-    private static final int MAX_PIECES_IN_FLIGHT = 6;
+    /** For a commit that is too short to be paced, and so never waits for a long one's pieces. */
+    private static final int MOST_UNPACED_IN_FLIGHT = 6;
 
-    /** When there are no other commits, nobody is held up. */
-    private static final int MAX_PIECES_WHEN_ALONE = 24;
-
+    private final Env env;
+    private final @Nullable PiecePace pace;
     private final Proposer proposer;
     private final Preparations preparations;
     private final Workspace workspace;
@@ -34,7 +32,6 @@ final class PieceLog {
     private final boolean isNamed = ClusterVersion.spoken() >= 7;
     private final List<Long> tables = new ArrayList<>();
     private final RowBuilder piece = new RowBuilder();
-    private final long headAtStart;
     private Preparations.@Nullable Preparation preparation;
 
     /** The sequence number of its first entry, once that is committed. */
@@ -46,13 +43,14 @@ final class PieceLog {
     private boolean hasEnded;
 
     /** @param onNews is run when there may be room for more, or the seal may go */
-    PieceLog(Proposer proposer, Preparations preparations, Workspace workspace, boolean isPrepared, Runnable onNews) {
-        this.proposer = proposer;
-        this.preparations = preparations;
+    PieceLog(Env env, PrimaryParts parts, Workspace workspace, boolean isPaced, boolean isPrepared, Runnable onNews) {
+        this.env = env;
+        this.pace = isPaced ? parts.pace() : null;
+        this.proposer = parts.proposer();
+        this.preparations = parts.preparations();
         this.workspace = workspace;
         this.isPrepared = isPrepared;
         this.onNews = onNews;
-        this.headAtStart = proposer.head();
         workspace.forEachWrittenTable(table -> tables.add(table.id()));
         if (isNamed) {
             // A piece that is read ahead must lie behind every commit whose rows it starts from.
@@ -66,13 +64,12 @@ final class PieceLog {
     }
 
     boolean hasRoom() {
-        int window = proposer.head() == headAtStart ? MAX_PIECES_WHEN_ALONE : MAX_PIECES_IN_FLIGHT;
-        return (start != 0 || !isNamed) && inFlight < window;
+        return (start != 0 || !isNamed) && (pace == null ? inFlight < MOST_UNPACED_IN_FLIGHT : pace.hasRoom());
     }
 
     void add(long tableId, Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
         Changes.append(piece, tableId, key, oldRow, newRow);
-        if (piece.length() >= PIECE_BYTES || ++pieceRows >= preparations.leastRows() / LEAST_PIECES) {
+        if (piece.length() >= PiecePace.PIECE_BYTES || ++pieceRows >= preparations.leastRows() / LEAST_PIECES) {
             proposePiece();
         }
     }
@@ -138,10 +135,17 @@ final class PieceLog {
 
     private void propose(LogEntry entry, int bytes) {
         // A piece with a long row counts for several.
-        int weight = Math.max(1, bytes / PIECE_BYTES);
+        int weight = Math.max(1, bytes / PiecePace.PIECE_BYTES);
+        long proposedNanos = env.nanoTime();
         inFlight += weight;
+        if (pace != null) {
+            pace.onProposed(bytes);
+        }
         proposer.log(entry, point -> {
             inFlight -= weight;
+            if (pace != null) {
+                pace.onCommitted(point.sequence(), bytes, env.nanoTime() - proposedNanos);
+            }
             start = start == 0 ? point.sequence() : start;
             if (preparation != null) {
                 preparation.onLogged(point.sequence(), bytes, entry instanceof LogEntry.Logged);

@@ -42,6 +42,7 @@ final class Primary {
         this.feeds = new Feeds(env, group, window, sequence -> proposer.propose(new LogEntry.Delivered(sequence)));
         this.continuity = new Continuity(env, group, database, proposer, feeds);
         this.scheduler = new Scheduler(env, group.storage(), database, proposer, acknowledgements, continuity, slice);
+        feeds.reportTo(scheduler.pace());
         if (database.hasStaged()) {
             proposer.propose(new LogEntry.Discard());
         }

@@ -9,4 +9,5 @@ record PrimaryParts(
         Committer committer,
         KeptWorkspaces kept,
         Preparations preparations,
+        PiecePace pace,
         RoomForRows roomForRows) {}

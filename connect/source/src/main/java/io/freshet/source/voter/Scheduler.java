@@ -59,6 +59,7 @@ final class Scheduler {
     private final Definitions definitions;
     private final Committer committer;
     private final Preparations preparations;
+    private final PiecePace pace;
     private final Lane lane;
     private final Archiver archiver;
     private final TimeSlice slice;
@@ -110,11 +111,12 @@ final class Scheduler {
         this.clearance = new Clearance(database, proposer, this::runParked);
         this.committer = new Committer(
                 env, context, proposer, acknowledgements, kept, clearance, definitions, this::bytesBeside);
+        this.pace = new PiecePace(env);
         this.preparations = new Preparations(env);
         this.lane = new Lane(
                 env,
                 storage,
-                new PrimaryParts(context, proposer, committer, kept, preparations, roomForRows),
+                new PrimaryParts(context, proposer, committer, kept, preparations, pace, roomForRows),
                 this::holdBeforeLane,
                 this::retry);
         this.archiver = new Archiver(env, database, proposer, definitions, lane::isCommitting);
@@ -160,6 +162,10 @@ final class Scheduler {
 
     long nextArrival() {
         return ++arrivals;
+    }
+
+    PiecePace pace() {
+        return pace;
     }
 
     Preparations preparations() {

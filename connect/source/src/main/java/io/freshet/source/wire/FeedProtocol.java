@@ -1,5 +1,6 @@
 package io.freshet.source.wire;
 
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.runtime.net.Protocol;
 import io.freshet.source.log.CommittedEntry;
@@ -48,6 +49,15 @@ public final class FeedProtocol {
     /** Asks a replica how much log it has {@link Kept}. */
     @Tag(7)
     public record Extent() implements Request {}
+
+    /**
+     * Tells the primary, while a big transaction is open, how far the replica has replayed.
+     *
+     * @param isTight whether more pieces would soon make its replay wait for a spill
+     */
+    @Tag(150)
+    @Since(7)
+    public record Replayed(long sequence, boolean isTight) implements Request {}
 
     /** What a feeder sends. */
     public sealed interface Reply {}
