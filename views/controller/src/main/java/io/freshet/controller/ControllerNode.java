@@ -78,7 +78,12 @@ public final class ControllerNode implements Node {
 
     @Override
     public NodeStatus status() {
-        return group.status(state.moments().lastSeq());
+        NodeStatus status = group.status(state.moments().lastSeq());
+        String preparing = leadership == null ? "" : leadership.preparations().describe();
+        return preparing.isEmpty()
+                ? status
+                : new NodeStatus(
+                        status.ready(), status.leader(), status.position(), status.detail() + "; " + preparing);
     }
 
     private void rehearse() {

@@ -1,6 +1,7 @@
 package io.freshet.controller;
 
 import io.freshet.controller.placement.Group;
+import io.freshet.controller.placement.Preparations;
 import io.freshet.controller.placement.RangeReport;
 import io.freshet.controller.placement.Run;
 import io.freshet.controller.placement.SavedRange;
@@ -32,13 +33,20 @@ final class Dispatcher {
 
     private final Workers workers;
     private final Succession succession;
+    private final Preparations preparations;
     private final SavedRuns saved;
     private final Supplier<ClusterConfig> config;
     private final Set<Session> sessions = new LinkedHashSet<>();
     /** The definitions that one round of orders needs, by the views of a run. */
     private final Map<List<Long>, PackedViews> packed = new HashMap<>();
 
-    Dispatcher(Workers workers, Succession succession, SavedRuns saved, Supplier<ClusterConfig> config) {
+    Dispatcher(
+            Workers workers,
+            Succession succession,
+            Preparations preparations,
+            SavedRuns saved,
+            Supplier<ClusterConfig> config) {
+        this.preparations = preparations;
         this.saved = saved;
         this.succession = succession;
         this.config = config;
@@ -55,17 +63,15 @@ final class Dispatcher {
     void dispatch(List<Group> groups, Catalog catalog, long rank) {
         Map<WorkerId, List<Duty>> duties = new HashMap<>();
         for (Group group : groups) {
-            long heir = succession.heir(group).map(Run::id).orElse(Run.NONE);
+            long heir = preparations.keepsLeasesFrom(group)
+                    ? Run.NONE
+                    : succession.heir(group).map(Run::id).orElse(Run.NONE);
             for (Group.Member member : group.members()) {
                 Run run = member.run();
-                // Only range 0 publishes, so the others have no rank.
-                Work.Standing standing = new Work.Standing(
-                        run.id(), run.id() == heir ? rank : 0, dropped(group, member), cover(group, member));
-                for (WorkerId worker : run.workers()) {
-                    duties.computeIfAbsent(worker, _ -> new ArrayList<>()).add(new Duty(run, standing));
-                    standing = new Work.Standing(run.id(), 0, standing.dropped(), standing.cover());
-                }
+                List<Long> carried = group.isCoveredBy(member) ? group.carried() : List.of();
+                assign(run, run.id() == heir ? rank : 0, dropped(group, run, carried), cover(group, member), duties);
             }
+            preparations.shadowOf(group).ifPresent(run -> assign(run, 0, dropped(group, run, List.of()), null, duties));
         }
         Set<Long> groupIds = groups.stream().map(Group::id).collect(Collectors.toSet());
         Map<String, Integer> atWork = new HashMap<>();
@@ -89,6 +95,16 @@ final class Dispatcher {
         packed.clear();
     }
 
+    private void assign(
+            Run run, long rank, List<Long> dropped, Work.@Nullable Cover cover, Map<WorkerId, List<Duty>> duties) {
+        Work.Standing standing = new Work.Standing(run.id(), rank, dropped, cover, preparations.partOf(run));
+        for (WorkerId worker : run.workers()) {
+            duties.computeIfAbsent(worker, _ -> new ArrayList<>()).add(new Duty(run, standing));
+            // Only range 0 publishes, so the others have no rank.
+            standing = new Work.Standing(run.id(), 0, dropped, cover, standing.part());
+        }
+    }
+
     private PackedViews definitions(Run run, Catalog catalog) {
         return packed.computeIfAbsent(
                 run.views(),
@@ -108,15 +124,12 @@ final class Dispatcher {
                 : null;
     }
 
-    private static List<Long> dropped(Group group, Group.Member member) {
-        Run run = member.run();
+    private static List<Long> dropped(Group group, Run run, List<Long> carried) {
         if (run.views().size() == group.views().size()) {
             return List.of();
         }
         Set<Long> live = new HashSet<>(group.views());
-        if (group.isCoveredBy(member)) {
-            live.addAll(group.carried());
-        }
+        live.addAll(carried);
         return run.views().stream().filter(view -> !live.contains(view)).toList();
     }
 

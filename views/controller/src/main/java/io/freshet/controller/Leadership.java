@@ -13,6 +13,7 @@ import io.freshet.controller.moments.VoterClocks;
 import io.freshet.controller.placement.Group;
 import io.freshet.controller.placement.Placement;
 import io.freshet.controller.placement.Planner;
+import io.freshet.controller.placement.Preparations;
 import io.freshet.controller.placement.Situation;
 import io.freshet.controller.placement.Succession;
 import io.freshet.controller.placement.TableSizes;
@@ -82,6 +83,7 @@ final class Leadership {
     private final TableSizes sizes;
     private final DroppedTables droppedTables;
     private final Planner planner;
+    private final Preparations preparations;
     private final Succession succession = new Succession();
     private final RoundPace pace = new RoundPace();
     private final Dispatcher dispatcher;
@@ -140,7 +142,10 @@ final class Leadership {
         Restarts.note(group.memory(), state, desk, env.random());
         droppedTables = new DroppedTables(env, state, probes, desk, command -> propose(command, _ -> {}));
         planner = new Planner(state.moments(), 1 + standbys, env.random());
-        dispatcher = new Dispatcher(workers, succession, planner.saved(), env::config);
+        preparations =
+                new Preparations(env, workers, probes::get, state.placement().runs());
+        probes.forEach(this::watchBigTransactions);
+        dispatcher = new Dispatcher(workers, succession, preparations, planner.saved(), env::config);
         stores = new StoreAdmin(env, this::confirmLastSeq, new ShardsPast(state));
         histories = new HistoryWatch(env, state, probes, stores, this::proposeThen);
         admissions = new Admissions(
@@ -159,6 +164,7 @@ final class Leadership {
         ticker = env.every(TICK, () -> {
             workers.tick(TICK);
             planner.tick(TICK);
+            preparations.tick(TICK);
             sinks.tick(TICK);
             pace.tick(size(), this::takeNews).ifPresent(elapsed -> {
                 admissions.removeDrained(this::hasWork);
@@ -176,6 +182,10 @@ final class Leadership {
 
     ScheduleFeeds schedules() {
         return schedules;
+    }
+
+    Preparations preparations() {
+        return preparations;
     }
 
     Dispatcher dispatcher() {
@@ -204,6 +214,7 @@ final class Leadership {
             }
             case Effect.Placed _ -> {
                 placing = false;
+                preparations.placed(state.placement().runs());
                 dispatcher.dispatch(
                         planner.toBuild(groups()),
                         state.catalog(),
@@ -296,6 +307,7 @@ final class Leadership {
         for (String name : List.copyOf(probes.keySet())) {
             if (!state.catalog().sources().contains(name)) {
                 finder.drop(name);
+                preparations.heard(name, List.of());
                 Check.notNull(probes.remove(name), "the probe").close();
             }
         }
@@ -304,8 +316,13 @@ final class Leadership {
                 SourceProbe probe = followedProbes.apply(source);
                 probes.put(source.name(), probe);
                 finder.add(source.name(), probe);
+                watchBigTransactions(source.name(), probe);
             }
         }
+    }
+
+    private void watchBigTransactions(String source, SourceProbe probe) {
+        probe.watchBigTransactions(open -> preparations.heard(source, open));
     }
 
     private void tell(Command command, Consumer<Reply> reply) {
@@ -369,6 +386,7 @@ final class Leadership {
         return workers.takeNews(state.placement().runs())
                 || isUnsettled
                 || planner.hasMovesInMind()
+                || preparations.isBusy()
                 || finder.isAnyStalled()
                 || admissions.isAnyDraining();
     }
@@ -406,6 +424,7 @@ final class Leadership {
         isUnsettled = !groups.stream().allMatch(Group::isSettled)
                 || !state.catalog().replacements().drafts().isEmpty();
         succession.tick(groups, elapsed);
+        preparations.observe(groups);
         dispatcher.dispatch(
                 planner.toBuild(groups), state.catalog(), state.moments().lastSeq());
         watchers.describe(groups);
@@ -422,6 +441,11 @@ final class Leadership {
                 .min()
                 .orElse(0));
         if (placing) {
+            return;
+        }
+        Placement.Change ofShadows = preparations.plan(groups);
+        if (!ofShadows.isEmpty()) {
+            place(ofShadows);
             return;
         }
         Placement.Change change = planner.plan(new Situation(
@@ -445,9 +469,13 @@ final class Leadership {
                             run.start().frontier(),
                             run.workerNames(),
                             run.resumes() != null ? ", from a checkpoint" : run.origin() != null ? ", as a copy" : ""));
-            placing = true;
-            propose(new Command.Place(change), _ -> {});
+            place(change);
         }
+    }
+
+    private void place(Placement.Change change) {
+        placing = true;
+        propose(new Command.Place(change), _ -> {});
     }
 
     private boolean hasWork(NodeSpec node) {

@@ -94,6 +94,18 @@ final class RangeCheckpoints {
                 done);
     }
 
+    /** Deletes the checkpoint that a shadow has loaded, if its group would not have taken one otherwise. */
+    void discardIfUnwanted() {
+        if (manifest != null && run.prepares() != null && !run.takesCheckpoints(env.config())) {
+            env.offload(() -> checkpoints.discard(manifest.saved().id()), () -> {});
+        }
+    }
+
+    /** Whether this range has its checkpoint of that moment. */
+    boolean has(Moment moment) {
+        return checkpoints.find(new SavedRange(run, moment).id()).isPresent();
+    }
+
     /** Lends this run's checkpoints to the runs that start as its copies. */
     Lender lend(Lender.Origin origin) {
         return new Lender(env, checkpoints, run.id(), origin);

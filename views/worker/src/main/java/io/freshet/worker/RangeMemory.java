@@ -84,6 +84,12 @@ final class RangeMemory {
         overflow.requireWithinLimit(bytes);
     }
 
+    synchronized void setShadow(boolean isShadow) {
+        if (!closed) {
+            share.setShadow(isShadow);
+        }
+    }
+
     boolean isDiskFull() {
         return overflow.isDiskFull();
     }

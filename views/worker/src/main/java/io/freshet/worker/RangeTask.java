@@ -185,7 +185,9 @@ final class RangeTask implements Refresh.Ending {
             computed = current.computed();
             setReport(current.report());
             String lost = current.rebuildReason();
-            if (lost != null && current.isTooBig()) {
+            if (lost != null && current.isShadow()) {
+                gaveUp(lost);
+            } else if (lost != null && current.isTooBig()) {
                 broken(new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, lost));
             } else if (lost != null) {
                 failed(lost);
@@ -201,6 +203,19 @@ final class RangeTask implements Refresh.Ending {
                 run.id(),
                 reason);
         end(Phase.FAILED, "a rebuild, because " + reason);
+    }
+
+    @Override
+    public void gaveUp(String reason) {
+        if (!stopping) {
+            LOG.info("Range {} of run {} gives up {}, because {}", range.index(), run.id(), run.prepares(), reason);
+        }
+        end(Phase.FAILED, reason);
+    }
+
+    @Override
+    public void hasNews() {
+        takeStock();
     }
 
     @Override

@@ -18,6 +18,7 @@ final class StateBudget {
 
     private final long limitBytes;
     private final AtomicLong total = new AtomicLong();
+    private final AtomicLong ofShadows = new AtomicLong();
     private final Set<Share> shares = ConcurrentHashMap.newKeySet();
 
     private volatile long spillLine;
@@ -46,6 +47,15 @@ final class StateBudget {
     /** One range's part. One thread uses it at a time. */
     final class Share {
         private volatile long bytes;
+        private volatile boolean isShadow;
+
+        /** A shadow is the first to stop, and no other range stops for what it holds. */
+        void setShadow(boolean shadow) {
+            if (shadow != isShadow) {
+                isShadow = shadow;
+                ofShadows.addAndGet(shadow ? bytes : -bytes);
+            }
+        }
 
         /**
          * Notes what the range holds now.
@@ -57,12 +67,15 @@ final class StateBudget {
                 return;
             }
             boolean grew = now > bytes;
-            long all = total.addAndGet(now - bytes);
+            long shadows = ofShadows.addAndGet(isShadow ? now - bytes : 0);
+            long all = total.addAndGet(now - bytes) - (isShadow ? 0 : shadows);
             bytes = now;
             // A bigger range that has stopped growing never gets here, so there is a second line for any that grows.
             if (grew
                     && all > limitBytes
-                    && (all > limitBytes + limitBytes / 8 || shares.stream().allMatch(other -> other.bytes <= now))) {
+                    && (isShadow
+                            || all > limitBytes + limitBytes / 8
+                            || shares.stream().allMatch(other -> other.isShadow || other.bytes <= now))) {
                 throw new SqlException(
                         SqlState.PROGRAM_LIMIT_EXCEEDED,
                         "the views of its worker together need more than their limit of " + (limitBytes >> 20)
@@ -77,6 +90,7 @@ final class StateBudget {
 
         void close() {
             if (shares.remove(this)) {
+                setShadow(false);
                 total.addAndGet(-bytes);
             }
         }

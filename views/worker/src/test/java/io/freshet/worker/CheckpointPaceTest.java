@@ -30,8 +30,8 @@ class CheckpointPaceTest {
             long megabytes, int rowsASecond, long cpuMillisASecond, int seconds) {
         Simulation sim = new Simulation(1, SimClusters.of(List.of(), 0, 2, 0));
         Moment start = new Moment(1, 1, 1, Frontier.EMPTY);
-        Run run =
-                new Run(1, 1, List.of(), List.of(), start, Map.of(1L, 5_000_000L), List.of(), false, 0, null, 16, null);
+        Run run = new Run(
+                1, 1, List.of(), List.of(), start, Map.of(1L, 5_000_000L), List.of(), false, 0, null, 16, null, null);
         CheckpointPace pace = new CheckpointPace(sim.tool("run"), run, () -> cpuNanos);
         pace.tidied();
         pace.review();

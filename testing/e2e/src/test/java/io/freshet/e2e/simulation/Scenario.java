@@ -91,6 +91,7 @@ final class Scenario {
     /** Whether faults may keep a subscriber away for longer than a moving view's two shards overlap. */
     boolean mayLoseHistory;
 
+    private Consumer<Env> onStart = _ -> {};
     private Env auditor;
     private final Map<String, Env> envs = new HashMap<>();
     private final Map<String, Write> writes = new HashMap<>();
@@ -157,6 +158,7 @@ final class Scenario {
 
     Node startNode(Env env) {
         envs.put(env.self().name(), env);
+        onStart.accept(env);
         MembershipRelay.join(env);
         WallClock.serve(env);
         Node node = startRole(env);
@@ -189,6 +191,12 @@ final class Scenario {
         sim.config()
                 .names(Role.GATEWAY)
                 .forEach(name -> start.accept(sim.node(name).instance(Clients.class)));
+    }
+
+    /** Shows a test the main loop of every node, now and after each restart. */
+    void watchNodes(Consumer<Env> watcher) {
+        onStart = watcher;
+        envs.values().forEach(watcher);
     }
 
     /** Strikes every kind of node with random faults for a while, then ends them all. */
@@ -255,7 +263,7 @@ final class Scenario {
                         node.isRunning() && node.instance(Node.class).status().ready());
     }
 
-    private void checkThatEveryRequestIsAnswered() {
+    void checkThatEveryRequestIsAnswered() {
         Duration deadline = sim.elapsed().plus(RECOVERY);
         sim.runUntil(() -> unanswered().isEmpty() || sim.elapsed().compareTo(deadline) > 0, RECOVERY.multipliedBy(2));
         assertThat(unanswered()).as("unanswered requests").isEmpty();
@@ -341,7 +349,7 @@ final class Scenario {
         return catalog.view(view.id()).isPresent();
     }
 
-    private List<CatalogChange> define(String sql) {
+    List<CatalogChange> define(String sql) {
         return ((Bound.Define) bind(sql)).changes();
     }
 

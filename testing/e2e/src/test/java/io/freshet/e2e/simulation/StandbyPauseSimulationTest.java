@@ -22,7 +22,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A standby begins a big step because its holder is silent, and then hears from the holder. */
+/** A standby begins a big step that no shadow has computed because its holder is silent, and then hears from the holder. */
 class StandbyPauseSimulationTest {
     private static final long ROWS = 100_000;
     private static final int SLICES = 8;
@@ -33,6 +33,7 @@ class StandbyPauseSimulationTest {
             config -> config.withSetting("storage.memory_bytes", 1 << 20)
                     .withSetting("consensus.checkpoint_bytes", 1 << 30)
                     .withSetting("worker.checkpoint_rows", 1 << 30)
+                    .withSetting("source.prepare_rows", 2 * ROWS)
                     .withSetting("placement.patience_ms", 100_000)
                     .withSetting("placement.min_ranges", 1)
                     .withSetting("placement.slices", SLICES));

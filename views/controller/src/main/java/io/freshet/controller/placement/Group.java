@@ -41,6 +41,9 @@ public record Group(
     public static List<Group> all(Placement placement, Catalog catalog, Workers workers) {
         Map<Long, List<Member>> byId = new LinkedHashMap<>();
         for (Run run : placement.runs()) {
+            if (workers.isShadow(run)) {
+                continue;
+            }
             RunHealth health = workers.health(run);
             byId.computeIfAbsent(run.group(), _ -> new ArrayList<>())
                     .add(new Member(run, health, workers.load(run, health)));

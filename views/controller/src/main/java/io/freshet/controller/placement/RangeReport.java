@@ -1,5 +1,6 @@
 package io.freshet.controller.placement;
 
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitingFor why the range is stalled, in words for the operator
  * @param awaitedPeer the worker whose rows are overdue, which may itself be waiting for something
  * @param dropped the views that the run no longer publishes, because it evicted them or was told to
+ * @param readiness null unless it has a part in a big transaction, or started as a shadow
  */
 public record RangeReport(
         long run,
@@ -18,7 +20,8 @@ public record RangeReport(
         boolean leased,
         @Nullable String waitingFor,
         @Nullable String awaitedPeer,
-        List<Long> dropped) {
+        List<Long> dropped,
+        @Since(7) @Nullable Readiness readiness) {
     /** Why a range fails whose disk has let it down. The controller goes by these words, which every release uses. */
     public static final String BAD_DISK = "its worker's disk is full or failing";
 
@@ -28,7 +31,7 @@ public record RangeReport(
 
     /** A report that says nothing of leases or peers. */
     public static RangeReport of(long run, Phase phase, @Nullable String waitingFor) {
-        return new RangeReport(run, phase, false, waitingFor, null, List.of());
+        return new RangeReport(run, phase, false, waitingFor, null, List.of(), null);
     }
 
     /** How far a run has come. */

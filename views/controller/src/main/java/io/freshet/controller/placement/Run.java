@@ -2,6 +2,7 @@ package io.freshet.controller.placement;
 
 import io.freshet.controller.load.HotKey;
 import io.freshet.core.Moment;
+import io.freshet.core.codec.Since;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param resumes the run whose checkpoint at {@code start} takes the place of a snapshot; null if it is filled
  * @param sliceCount for {@link #slices}; null in a run that an earlier release placed
  * @param origin the run whose state it starts from a copy of, if that can be had, in place of the snapshot
+ * @param prepares the transaction that it computes ahead as a shadow, until it is placed again without one
  */
 public record Run(
         long id,
@@ -36,7 +38,8 @@ public record Run(
         long replaces,
         @Nullable Long resumes,
         @Nullable Integer sliceCount,
-        @Nullable Origin origin) {
+        @Nullable Origin origin,
+        @Since(7) @Nullable Upcoming prepares) {
     /** A run of one key range, and its worker. */
     public record Origin(long run, String worker) {}
 
@@ -54,7 +57,44 @@ public record Run(
 
     /** A run of the same dataflow that goes on from this one's checkpoint, on later lives of its workers. */
     Run resumedAt(Moment checkpoint, long newId, List<WorkerId> lives) {
-        return new Run(newId, group, views, lives, checkpoint, tableRows, hotKeys, true, NONE, id, sliceCount, null);
+        return new Run(
+                newId, group, views, lives, checkpoint, tableRows, hotKeys, true, NONE, id, sliceCount, null, null);
+    }
+
+    /** A shadow that starts from this run's checkpoint, beside it, and takes its place once it has computed the seal. */
+    Run shadowAt(Moment checkpoint, long newId, Upcoming upcoming) {
+        return new Run(
+                newId,
+                group,
+                views,
+                workers,
+                checkpoint,
+                tableRows,
+                hotKeys,
+                primary,
+                id,
+                id,
+                sliceCount,
+                null,
+                upcoming);
+    }
+
+    /** This shadow as an ordinary run. */
+    Run sealed() {
+        return new Run(
+                id,
+                group,
+                views,
+                workers,
+                start,
+                tableRows,
+                hotKeys,
+                primary,
+                replaces,
+                resumes,
+                sliceCount,
+                null,
+                null);
     }
 
     /** This run with another's dataflow, to start as its copy. Each must have one key range. */
@@ -72,17 +112,43 @@ public record Run(
                 replaces,
                 null,
                 other.sliceCount,
-                from);
+                from,
+                null);
     }
 
     Run withTableRows(Map<Long, Long> rows) {
-        return new Run(id, group, views, workers, start, rows, hotKeys, primary, replaces, resumes, sliceCount, origin);
+        return new Run(
+                id,
+                group,
+                views,
+                workers,
+                start,
+                rows,
+                hotKeys,
+                primary,
+                replaces,
+                resumes,
+                sliceCount,
+                origin,
+                prepares);
     }
 
     /** This run as its worker sees it, once it has made its origin's checkpoint at this moment its own. */
     public Run startingAt(Moment checkpoint) {
         return new Run(
-                id, group, views, workers, checkpoint, tableRows, hotKeys, primary, replaces, id, sliceCount, null);
+                id,
+                group,
+                views,
+                workers,
+                checkpoint,
+                tableRows,
+                hotKeys,
+                primary,
+                replaces,
+                id,
+                sliceCount,
+                null,
+                null);
     }
 
     /** A smaller run is soon filled again. */

@@ -127,6 +127,7 @@ final class RunFactory {
                 replaces,
                 null,
                 sizing.slices(group, seats),
+                null,
                 null);
     }
 

@@ -171,6 +171,21 @@ public final class Workers {
                 waitingFor);
     }
 
+    /** Whether the run's state has rows that may never commit, as far as is known. Such a run is in no {@link Group}. */
+    boolean isShadow(Run run) {
+        return run.prepares() != null && !(readiness(run).getFirst() instanceof Readiness.Sealed);
+    }
+
+    /** What each range of the run last said of a big transaction. */
+    List<@Nullable Readiness> readiness(Run run) {
+        List<@Nullable Readiness> ranges = new ArrayList<>();
+        for (WorkerId id : run.workers()) {
+            RangeReport report = report(byName.get(id.name()), run);
+            ranges.add(report == null ? null : report.readiness());
+        }
+        return ranges;
+    }
+
     /** The views that the run has given up. */
     List<Long> dropped(Run run) {
         RangeReport lead = report(byName.get(run.workers().getFirst().name()), run);

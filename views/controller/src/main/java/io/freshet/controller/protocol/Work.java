@@ -2,6 +2,7 @@ package io.freshet.controller.protocol;
 
 import io.freshet.controller.load.Capacity;
 import io.freshet.controller.load.RangeLoad;
+import io.freshet.controller.placement.Part;
 import io.freshet.controller.placement.RangeReport;
 import io.freshet.controller.placement.Run;
 import io.freshet.controller.placement.SavedRange;
@@ -58,12 +59,14 @@ public final class Work {
      * @param rank positive if the run should take the leases of its views, and 0 if it should stand by
      * @param dropped its views that no longer exist, or that other groups have taken
      * @param cover null if the group lacks a ready holder or a ready standby
+     * @param part null unless a big transaction is being prepared for the group
      */
     public record Standing(
             long run,
             long rank,
             List<Long> dropped,
-            @Since(7) @Nullable Cover cover) {}
+            @Since(7) @Nullable Cover cover,
+            @Since(7) @Nullable Part part) {}
 
     /** A run's part in keeping a costly view from holding up the others of its group. */
     public enum Cover {

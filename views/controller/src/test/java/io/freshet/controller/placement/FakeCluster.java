@@ -242,7 +242,8 @@ final class FakeCluster {
                 leased,
                 null,
                 null,
-                evicting.contains(run.id()) ? List.of(slowView) : List.of());
+                evicting.contains(run.id()) ? List.of(slowView) : List.of(),
+                null);
     }
 
     private boolean isFilled(Run run) {

@@ -46,8 +46,9 @@ public final class Exchange {
      * @param leased whether the run holds its leases
      * @param urgent whether anybody waits for its output
      * @param saves whether a checkpoint is due after the last
+     * @param takePieces whether they are a shadow's, and take the pieces of its transaction
      */
-    public record Steps(List<Moment> moments, boolean leased, boolean urgent, boolean saves) {}
+    public record Steps(List<Moment> moments, boolean leased, boolean urgent, boolean saves, boolean takePieces) {}
 
     private final Env env;
     private final Run run;
