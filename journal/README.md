@@ -8,6 +8,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [The first version, and what changed since](first-version.md)
 - [Checks of the promises](promise-checks.md)
 - [What the fixes since 0.4.0 cost](cost-of-correctness.md)
+- [Where the time goes](where-the-time-goes.md)
 
 ## Moments and consistency
 
@@ -161,6 +162,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 
 ## Testing
 
+- [Checking transactions that are still open](checking-open-transactions.md)
 - [Simulating the whole cluster](simulation.md)
 - [What earlier fixes had left](what-was-left.md)
 - [A checker that judges every frontier](fault-checker.md)

@@ -2,3 +2,131 @@
 
 The question for a quiet machine of 32 cores: with Lumen at full size, steady and with a big transaction of 1 and 10 million rows, what does each
 role compute, send and wait for, which nodes finish last, and what breaks first as the rate rises?
+
+This is the engine of `0bae8a32`, before big transactions were computed ahead. Repeat it after each big change:
+
+```sh
+./freshet bench --profile --seconds 60 --check-every 20
+./freshet bench --profile --big copy,update,delete --check-every 20
+./freshet bench --profile --big copy --big-rows 10000000 --check-every 300
+```
+
+Each figure is one run, on a virtual machine with 32 AMD EPYC vCPUs, 62 GB and 24 GB of free disk. No recomputed answer was wrong. In every run but the steady one the driver was
+over 10 ms late at p99, so `bench` calls them void: read their seconds, and not their milliseconds.
+
+**Ten million rows did not fit that disk at full size.** That `COPY` was acknowledged after 101 s, and the disk was full 9 s later. Its column below has a quarter of Lumen's rows, with all
+its commits and subscribers (`--scale 0.25 --rate 40000 --subscribers 12000`). An `UPDATE` of 10 million filled the disk even so, after 188 s and before its answer.
+
+## The table
+
+Times of a big statement count from its acknowledgement, and its typical steps include the 15 s that follow. Three numbers are when half, 90% and the last had finished.
+
+| | steady | load | fill | `COPY` 1M | `UPDATE` 1M | `DELETE` 1M | `COPY` 10M |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **Took** | 11.2 cores; freshness 36 ms, slowest 1% 70 | 19.2 s | 15.1 s | 2.7 s | 2.3 s | 1.6 s | 56 s |
+| **Limit**, see below | 4.4 cores; 8 ms | 9.7 s | 8.5 s | 1.3 s; 0.1 | 0.7 s; 0.1 | 0.8 s; 0.1 | 23 s; 0.1 |
+| Commit, until acknowledged | 9.8 ms, slowest 1% 28 | tables: 2.8, 19.2, 19.2 s | | 5.9 s | 23.9 s | 24.0 s | 108 s |
+| ... its limit | | | | 0.9 s | 1.4 s | 0.9 s | 17 s |
+| Voters and replicas have it, ms | | | | 30, 30, 30 | 5, 12, 12 | 12, 12, 12 | 21, 21, 21 |
+| Moment: typical, slowest 1%, ms | 3.1, 12.5 | 8.2, 58 | 4.1, 19 | 4.1, 29 | 16, 50 | 14, 44 | 19, 409 |
+| Gate: typical, slowest 1%, ms | 0.9, 5.4 | | | 1.0, 38 | 0.8, 19 | 0.9, 16 | 0.9, 154 |
+| Step: typical, slowest 1%, ms | 6.2, 58 | | | 7.1, 88 | 7.1, 77 | 7.1, 77 | 8.2, 134 |
+| ... the longest of each of the two workers | 0.10, 0.18 s | | | 2.2, 2.9 s | 1.4, 2.2 s | 1.7, 1.9 s | 20, 23 s |
+| Publish and apply: typical, slowest 1%, ms | 3.5, 14 | | 101, 1,653 | 4.1, 134 | 3.1, 177 | 4.7, 44 | 16, 2,517 |
+| ... the longest | 44 ms | | 1.7 s | 0.5 s | 0.7 s | 0.08 s | 11.7 s |
+| Delivery: typical, slowest 1%, ms | 0.9, 7.1 | | | 1.0, 22 | 1.0, 25 | 1.3, 19 | 2.7, 66 |
+| Views, at a subscriber or filled, s | | | 13.5, 14.9, 14.9 | 2.2, 2.7, 2.7 | 1.4, 1.5, 2.3 | 1.2, 1.6, 1.6 | 21, 21, 51 |
+| Reads | 4.5 ms, slowest 1% 16 | | | worst 0.39 s | worst 0.43 s | worst 0.17 s | worst 25 s |
+| Lumen's worst commit | 0.14 s | | | 0.2 s | 3.3 s | 0.7 s | 12 s |
+| Worst commit of ten statements beside it | | | | 2.6 s | 24 s | 24 s | 71 s |
+| **Until 90%**, cores of the nodes: computing | 7.0 | 7.0 | 11.1 | 13.5 | 16.3 | 16.7 | 16.3 |
+| ... sending | 2.5 | 0.7 | 0.6 | 1.9 | 2.3 | 2.4 | 1.8 |
+| ... other kernel: files and memory | 0.5 | 1.3 | 1.7 | 1.4 | 1.0 | 0.9 | 1.5 |
+| ... collectors and compilers | 1.1 | 5.5 | 4.8 | 5.8 | 3.1 | 2.1 | 3.5 |
+| ... idle cores of the 32 | 17.2 | 15.3 | 13.9 | 6.3 | 6.6 | 7.5 | 6.7 |
+| Threads waiting for a core | 1.4 | 0.7 | 5.7 | 19.8 | 17.7 | 14.3 | 21.8 |
+| Threads waiting for the disk | 0.6 | 0.2 | 0.1 | 0.4 | 1.0 | 0.4 | 9.1 |
+| Sockets, disk, MB/s | 113, 144 | 204, 344 | 233, 121 | 148, 232 | 182, 300 | 195, 229 | 212, 411 |
+| **The last was** | a long step | `shipments` | no tail | no tail | `routing_board` | no tail | `routing_board` |
+
+The driver took another 3.5 cores under load. The three statements of a million rows followed each other in one run. Only two of the six workers ever computed.
+
+The mirror has no timer, and neither has publishing apart from applying. In the steady run the timed stages' medians add up to 14.6 ms. With the wait for the next moment,
+20 ms on average, that leaves about 2 ms for the mirror and the sockets.
+
+### How the limits were counted
+
+- **Steady cores** are an estimate from this hardware's costs: 11 µs to write to a socket, 14 to read a request and answer it, 230 for a voter's round with its sync.
+  Gateways need 1.75 cores for 40,000 commits, 86,000 writes to subscribers and 2,400 reads. Workers need 1.3, at the 32 µs a commit that their operators take alone, for holder and standby.
+  Sources need 0.75, stores 0.35 and replicas 0.25. **Freshness** is the stages at their least, with no wait for a moment.
+- **Load and fill**: the CPU time that the machine used, over 32 cores.
+- **A big step**: the workers' CPU time until the last view had it, over the 20 cores that the other roles leave. The second figure, 0.1 s, is one ordinary step, which is all
+  that is left if the work is done before the commit.
+- **A big statement**: the CPU time of gateways, sources and replicas above their steady use while it ran, over the 17 idle cores.
+
+All but the first take today's CPU time as given, so the true limits are lower.
+
+## Why the last were last
+
+**A big statement waits for one thread.** The loop of the shipments primary runs 49% of the time under Lumen alone. It ran 74% in the `COPY` and 93% in the `UPDATE` and `DELETE`, while 15 to 17 cores were idle.
+In 40 s of the `COPY` of 10 million, 47% of that loop's samples in Java were `NewRows`, which looks each key up and puts it in the overlay, and 17% were Lumen's own commits.
+After the seal of an `UPDATE` or `DELETE`, the busiest voter's and replica's loops ran 76 to 98%, and the voter's still averaged 76 to 78% over the next 15 s.
+
+**Memory probably decides how long.** A machine of 128 GB gives the sources twice the heap. Release 0.4.1 there, each statement in a new cluster:
+
+| 1 million rows | acknowledged | worst freshness | worst read | ten statements beside it |
+| --- | --- | --- | --- | --- |
+| `COPY` | 5.0 s | 4.5 s | 0.60 s | 1.6 s |
+| `UPDATE` | 6.7 s | 2.5 s | 0.31 s | 6.8 s |
+| `DELETE` | 4.7 s | 2.4 s | 0.15 s | 4.7 s |
+
+**The tail is one view with many rows.** `routing_board` came 0.8 s after 90% of the views in the `UPDATE`, while the gateways computed on 5.3 cores and collected on 1.4. At 10 million it came 29 s after them.
+One shard's loop then ran 80% of the time, and waited for a core 10%.
+
+**Threads queue while cores are idle.** In each big step 9 to 13 threads of the workers waited for a core, and 6 or 7 cores were idle. The gateways' loops for commits, which wait 2% of the time when steady, waited 20 to 27%.
+We don't know why Linux leaves those cores idle. See the trial below.
+
+**The steady tail is the step.** Its slowest 1% take 58 ms, against 6 for the typical one. No other stage passes 15 ms.
+
+**The load** ends with its biggest table, whose busiest voter's loop ran 71% and was parked 17%. The sources' collectors took 1.9 cores beside 3.1 of computing.
+**The fill** has no tail: the workers used 13.5 cores, and 14 were idle.
+
+## What breaks first
+
+| `--rate` | taken | commit p50 | freshness p99 | the shipments primary's loop: ran, waited for a core, for messages | idle cores |
+| --- | --- | --- | --- | --- | --- |
+| 40,000 | 40,036 | 10 ms | 70 ms | 49%, 2%, 48% | 17.2 |
+| 80,000 | 79,972 | 17 ms | 136 ms | 68%, 11%, 16% | 11.6 |
+| 100,000 | 101,291 | 4.4 s | 289 ms | 70%, 17%, 4% | 9.6 |
+| 120,000 | 97,993 | 9.6 s | 325 ms | 65%, 12%, 15% | 10.9 |
+| 100,000, with no autogroups | 111,043 | 2.1 s | 206 ms | 70%, 15%, 8% | 9.6 |
+
+**Commits break first, at about 100,000 a second, and the views stay fresh.** At that rate the backlog of the cold start had not drained after two minutes. The primary's loop has next to no time left,
+and a third of the cores are idle. At 120,000 the disk joins in: 2.6 threads of the sources were waiting for it, against 0.3 when steady. The driver's loops waited for a core up to 45% of the time,
+so it is part of this limit too.
+
+**A trial without autogroups.** Each node has a Unix session of its own, so Linux shares the cores between nodes first, and a thread's low priority counts only inside its node ([as seen before](kill-all.md#what-to-try-next)).
+We guessed that this was why gateways wait during a big step. With `kernel.sched_autogroup_enabled=0`:
+
+- At 100,000 a second, the threads that waited for a core fell from 23 to 11, and a tenth more commits went through.
+- In a `COPY` of a million rows nothing improved: 10.8 of the workers' threads waited, 6.2 cores were idle, and a gateway's loop waited 20%. **So the guess was wrong.** That `COPY` also took 14.8 s until its answer, which we can't explain.
+
+## What to do about it
+
+1. Compute a big transaction before its commit. No spreading of today's work gets 10 million rows under 23 s.
+2. Take a big statement's rows, and the merge after its seal, off the primary's loop. That loop also sets the highest rate.
+3. Split the apply of one huge view, which holds a shard's loop.
+4. Find what makes one steady step in a hundred take ten times as long.
+
+## The instruments
+
+**The old scenarios timed their own driver.** `bulk-update` drew a million rows under the traffic's lock after it had noted the start, and gave them back before it noted the end. It showed 10.7 and 10.5 s for a `COPY` and an `UPDATE`
+that take about 5 and 7, on machines of the same size. It also kept every row as objects, which rules out 50 million. Now the batch is a set of files, written before the views exist, which `COPY` streams and DuckDB reads. A big statement is one line
+of the history. To keep the orphans' views empty, the batch belongs to every other order of the first load, and the traffic never deletes those.
+
+**A fault is timed by the clock**, since no client can see when the pieces are logged. The first default, 1.5 s for a million rows, came from the time that logging was thought to take. Whole statements take 5 to 7 s, so it is now 3.5.
+
+**The profile reads `/proc`**, and needs nothing of the nodes but the timers that they had. Flight recordings say which method is hot, but not that a thread waited for a core, which turned out to matter. A first script
+that read `/proc` from outside found no node by its command line, and wasted a run. The sampler takes a fifth of a core. With it, the steady run is as fresh as those [without](../docs/figures.md#steady-load).
+
+Linux counts CPU time in hundredths of a second, and spans under 0.2 s showed threads that ran 104% of the time. Those now give only their length.
