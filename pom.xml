@@ -28,6 +28,7 @@
     <module>connect/api</module>
     <module>connect/capture</module>
     <module>connect/postgres</module>
+    <module>connect/kafka</module>
     <module>connect/sinks</module>
     <module>views/controller</module>
     <module>views/worker</module>
@@ -150,6 +151,18 @@
         <groupId>org.postgresql</groupId>
         <artifactId>postgresql</artifactId>
         <version>42.7.15</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.avro</groupId>
+        <artifactId>avro</artifactId>
+        <version>1.12.2</version>
+        <exclusions>
+          <!-- Only for container files. -->
+          <exclusion>
+            <groupId>org.apache.commons</groupId>
+            <artifactId>commons-compress</artifactId>
+          </exclusion>
+        </exclusions>
       </dependency>
       <dependency>
         <groupId>org.apache.kafka</groupId>

@@ -84,7 +84,7 @@ public record Narrowing(Expr filter, @Nullable List<byte[]> keys, boolean partit
         RowBuilder key = new RowBuilder();
         for (int part = 0; part < values.size(); part++) {
             SqlType type = table.columns().get(table.primaryKey().get(part)).type();
-            if (table.upstream() == null) {
+            if (table.upstream() == null || table.isDeclared()) {
                 ValueType.of(type.withoutModifier()).key(values.get(part)).addTo(key);
             } else {
                 key.addBytes(textOf(type, values.get(part)));
@@ -121,6 +121,7 @@ public record Narrowing(Expr filter, @Nullable List<byte[]> keys, boolean partit
         @Override
         public List<List<Integer>> hashed() {
             boolean isKnown = table.upstream() == null
+                    || table.isDeclared()
                     || table.primaryKey().stream()
                             .map(column -> table.columns().get(column).type())
                             .allMatch(type -> isShapedByModifier(type)

@@ -107,6 +107,14 @@ public interface SourceProbe {
         return null;
     }
 
+    /**
+     * Whether its parts have no common order, so that it stands at no position. Its verdict then has all that was there before round one, and
+     * nothing that was sent after it. It is read by itself, and joins the moments that others have later.
+     */
+    default boolean isCausal() {
+        return false;
+    }
+
     /** Whether a hold makes the source's commits wait, and not only their acknowledgements. */
     default boolean holdStopsCommits() {
         return false;

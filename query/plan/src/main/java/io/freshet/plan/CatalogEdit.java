@@ -57,7 +57,8 @@ final class CatalogEdit {
             case CatalogChange.DropSource(long id) -> followed(id).ifPresent(this::drop);
             case CatalogChange.CreateTable(TableDef table) -> create(table);
             case CatalogChange.AlterTable(TableDef table) -> alter(table);
-            case CatalogChange.DropTable(long id) -> next.table(id).ifPresent(this::drop);
+            case CatalogChange.DropTable(long id) ->
+                next.table(id).or(() -> DeclaredTables.ofRelation(next, id)).ifPresent(this::drop);
             case CatalogChange.PassFence fence -> pass(fence);
             case CatalogChange.FollowTables follow ->
                 followed(follow.source()).ifPresent(source -> follow(source, follow));
@@ -227,7 +228,10 @@ final class CatalogEdit {
         next.followedRevisions.put(source.id(), change.revision());
         // Only views with names follow a change of their tables.
         next.kept.forget(kept -> kept.reads(source.name()));
-        setTables(source, change.tables(), new HashSet<>(Objects.requireNonNullElse(change.lost(), List.of())));
+        setTables(
+                source,
+                DeclaredTables.reconcile(next, source.name(), change.tables()),
+                new HashSet<>(Objects.requireNonNullElse(change.lost(), List.of())));
         FollowedTables tables = new FollowedTables(next);
         Set<Long> replanned = new HashSet<>();
         for (CatalogChange.Replanned each : change.views()) {

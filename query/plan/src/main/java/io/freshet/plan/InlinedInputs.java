@@ -32,7 +32,9 @@ final class InlinedInputs {
             for (Reference input : user.query().references()) {
                 if ((changed.contains(input.relation()) || changed.contains(user.id()))
                         && user.query().wording().names(input)
-                        && catalog.followed(input.schema()).isEmpty()) {
+                        // Of a followed source, a statement can drop only a declared table.
+                        && (catalog.followed(input.schema()).isEmpty()
+                                || (changed.contains(input.relation()) && !catalog.hasRelation(input.relation())))) {
                     check(input, describe(user.id()));
                 }
             }

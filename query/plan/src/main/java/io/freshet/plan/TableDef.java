@@ -165,6 +165,15 @@ public record TableDef(
         return upstream == null ? null : upstream.original();
     }
 
+    /** Null unless a user has declared it in a followed source. */
+    public @Nullable Declaration declaration() {
+        return upstream == null ? null : upstream.declaration();
+    }
+
+    public boolean isDeclared() {
+        return declaration() != null;
+    }
+
     /** See {@link Upstream#sqlName}. */
     public @Nullable String sqlName() {
         return upstream == null ? null : upstream.sqlName();

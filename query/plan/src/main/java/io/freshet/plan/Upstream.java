@@ -1,11 +1,13 @@
 package io.freshet.plan;
 
 import io.freshet.core.Hashing;
+import io.freshet.core.codec.Since;
 import io.freshet.expr.Collation;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param original null if its server did not say, or an earlier release defined it
  * @param namesake the identity of a table of an earlier release or another database, whose name it took, and which it may or may not be
  * @param earlierNamesakes those that the namesake had in its turn, if any
+ * @param declaration null unless a user has declared it
  */
 public record Upstream(
         long relation,
@@ -42,7 +45,8 @@ public record Upstream(
         @Nullable List<Integer> otherKey,
         @Nullable Original original,
         @Nullable Long namesake,
-        @Nullable List<Long> earlierNamesakes) {
+        @Nullable List<Long> earlierNamesakes,
+        @Since(7) @Nullable Declaration declaration) {
     public static final long COPYING = Long.MAX_VALUE;
 
     /**
@@ -112,6 +116,65 @@ public record Upstream(
                 null, null);
     }
 
+    public Upstream(
+            long relation,
+            List<Long> columnIds,
+            int retypes,
+            long copiedAt,
+            boolean replaces,
+            Heirs heirs,
+            @Nullable Collation collation,
+            @Nullable String encoding,
+            @Nullable Boolean guardsWholeRows,
+            @Nullable String sqlName,
+            @Nullable List<Integer> otherKey,
+            @Nullable Original original,
+            @Nullable Long namesake,
+            @Nullable List<Long> earlierNamesakes) {
+        this(
+                relation,
+                columnIds,
+                retypes,
+                copiedAt,
+                replaces,
+                heirs,
+                collation,
+                encoding,
+                guardsWholeRows,
+                sqlName,
+                otherKey,
+                original,
+                namesake,
+                earlierNamesakes,
+                null);
+    }
+
+    /** For a declared table that has no rows yet. */
+    public static Upstream declared(long relation, int columns, Declaration declaration) {
+        List<Long> ids = LongStream.rangeClosed(1, columns).boxed().toList();
+        return new Upstream(
+                relation,
+                ids,
+                0,
+                COPYING,
+                false,
+                Heirs.NONE,
+                null,
+                null,
+                true,
+                null,
+                null,
+                null,
+                null,
+                null,
+                declaration);
+    }
+
+    /** For a copy that takes the place of this one, and has no rows yet. */
+    public Upstream nextCopy() {
+        return copied(COPYING, replaces || copiedAt != COPYING);
+    }
+
     /** The first position at which the table may be read. */
     public long readyAt() {
         return Math.max(copiedAt, heirs.since());
@@ -151,7 +214,8 @@ public record Upstream(
                 otherKey,
                 original,
                 namesake,
-                earlierNamesakes);
+                earlierNamesakes,
+                declaration);
     }
 
     public Upstream with(Heirs others) {
@@ -169,7 +233,8 @@ public record Upstream(
                 otherKey,
                 original,
                 namesake,
-                earlierNamesakes);
+                earlierNamesakes,
+                declaration);
     }
 
     public Upstream witnessed(Witness latest) {
@@ -203,7 +268,8 @@ public record Upstream(
                 key,
                 known,
                 namesake,
-                earlierNamesakes);
+                earlierNamesakes,
+                declaration);
     }
 
     /** The identities of all the tables whose name has come down to it, the latest first. */
@@ -229,6 +295,7 @@ public record Upstream(
                 otherKey,
                 original,
                 namesakes.isEmpty() ? null : namesakes.getFirst(),
-                namesakes.size() > 1 ? List.copyOf(namesakes.subList(1, namesakes.size())) : null);
+                namesakes.size() > 1 ? List.copyOf(namesakes.subList(1, namesakes.size())) : null,
+                declaration);
     }
 }

@@ -37,11 +37,14 @@ final class StoredShapes {
         return of(roots, Integer.MAX_VALUE);
     }
 
-    /** The same, without the cases and the optional last fields that came after a cluster version. */
+    /** The same, without the types, the cases and the optional last fields that came after a cluster version. */
     static Map<String, List<String>> of(List<String> roots, int version) throws ClassNotFoundException {
         StoredShapes shapes = new StoredShapes(version);
         for (String root : roots) {
-            var _ = shapes.nameOf(Class.forName(PREFIX + root, false, StoredShapes.class.getClassLoader()));
+            Class<?> type = Class.forName(PREFIX + root, false, StoredShapes.class.getClassLoader());
+            if (!isAfter(type, version)) {
+                var _ = shapes.nameOf(type);
+            }
         }
         return shapes.parts;
     }

@@ -81,6 +81,16 @@ public final class TestCluster implements AutoCloseable {
         });
     }
 
+    /** A new history, from a backup of another cluster. */
+    public static TestCluster restore(Path backup, TestCluster original) {
+        return new TestCluster(dir -> {
+            int port = onFreePorts(Layout.of(original.config())).port();
+            Program.freshet("restore", "--from", backup, "--dir", dir, "--new-history", "--port", port)
+                    .succeeded();
+            return Stream.empty();
+        });
+    }
+
     /** Returns the first gateway's new port. */
     public static int moveToFreePorts(Path dir) throws IOException {
         Path file = dir.resolve(ClusterConfig.FILE_NAME);

@@ -36,7 +36,7 @@ public interface CaptureLog {
 
     /**
      * Sends a pair of readings to the leader's {@linkplain Connector.Link#probe link}, in the connector's own bytes. The verdict comes
-     * exactly once: when the log has come that far, or the leader is lost.
+     * exactly once: when the log has come that far, or the leader is lost. {@link ProbeReadings#whenTaken} sends a deferral before it.
      */
     void judge(byte[] readings, Consumer<SourceProbe.Verdict> callback);
 

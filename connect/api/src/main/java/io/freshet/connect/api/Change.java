@@ -1,5 +1,6 @@
 package io.freshet.connect.api;
 
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What a stream carries, in the order of the commits. Where one has {@code committed}, that is just before its commit's position. */
@@ -44,6 +45,15 @@ public sealed interface Change {
 
     /** The big transaction on its way deletes all the rows of a table that is one part. */
     record Truncation(long tableId, long committed) implements Change {}
+
+    /**
+     * From here on, just these new tables have yet to get what the stream held when they began. They can't be read until then.
+     *
+     * @param rows how many they have got, for the copy's progress
+     */
+    record Backlog(Set<Long> tables, long rows, int percent) implements Change {
+        public static final Backlog NONE = new Backlog(Set.of(), 0, 0);
+    }
 
     /** Commits the big transaction. */
     record Seal(long position, int id, Cursor cursor) implements Change {}

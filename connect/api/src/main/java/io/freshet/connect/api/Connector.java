@@ -1,5 +1,7 @@
 package io.freshet.connect.api;
 
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
@@ -7,6 +9,7 @@ import io.freshet.source.SourceProbe;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One kind of upstream. Every process has one of each, among its {@link Connectors}. */
@@ -46,6 +49,16 @@ public interface Connector {
         return position;
     }
 
+    /**
+     * For a gateway: what the log's cursor must pass to have all up to a place that a client has from the upstream, such as an offset.
+     * It refuses with a {@link SqlException}.
+     */
+    default Predicate<Cursor> awaited(SourceDef source, Catalog catalog, String place) {
+        throw new SqlException(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "a source of the kind \"" + kind() + "\" gives its positions itself: put one in freshet.min_frontier");
+    }
+
     /** One source's upstream, during one leadership. It is called on the loop, and never blocks. */
     interface Link {
         /**
@@ -78,6 +91,11 @@ public interface Connector {
          */
         default void checkAwaited(Consumer<Boolean> answer) {
             answer.accept(false);
+        }
+
+        /** What keeps part of the upstream from being read, though the rest is and has moments; or null. */
+        default @Nullable String heldBack() {
+            return null;
         }
 
         /** What has lately been seen of the servers. */

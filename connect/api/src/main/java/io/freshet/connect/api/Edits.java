@@ -161,7 +161,7 @@ public final class Edits {
         return true;
     }
 
-    private static boolean isUnchanged(byte[] data, int at) {
+    public static boolean isUnchanged(byte[] data, int at) {
         return RowFormat.tag(data, at) == RowFormat.ERROR && RowFormat.payloadLength(data, at) == 0;
     }
 }

@@ -33,7 +33,7 @@ public final class Keys {
     /** Whether a key of this table is a digest. */
     public static boolean isDigest(TableDef table, Slice key) {
         long tag = tagOf(key);
-        return tag == WHOLE ? table.primaryKey().isEmpty() : (tag & 1) == 1;
+        return tag == WHOLE ? table.primaryKey().isEmpty() && !table.isDeclared() : (tag & 1) == 1;
     }
 
     /** The key under which one of several equal rows is stored. */

@@ -1,6 +1,7 @@
 package io.freshet.connect.api;
 
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /**
  * A probe's two readings of an upstream, which their connector finds in the log. Capture asks again after every command, on its loop. It
@@ -11,6 +12,9 @@ public interface ProbeReadings {
     default boolean isOutdated(RecentLog log) {
         return false;
     }
+
+    /** For a {@link OneReading}: calls back on the loop once the link has read the upstream, with whether that has moved. */
+    default void whenTaken(Consumer<Boolean> hasMoved) {}
 
     /** It is asked only once the log has a batch with their ticket. */
     Finding findIn(RecentLog log);

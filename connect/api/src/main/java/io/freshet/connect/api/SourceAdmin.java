@@ -5,6 +5,7 @@ import io.freshet.core.SqlState;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ServerUrl;
 import io.freshet.plan.SourceDef;
+import io.freshet.plan.TableDef;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -23,6 +24,13 @@ public interface SourceAdmin {
 
     /** Likewise for {@code ALTER SOURCE ... SET}. */
     Move alter(SourceDef source, GivenOptions options);
+
+    /** Checks a table that has a {@link Declaration}, and gives it as it is to be stored, followed by its table of errors. */
+    default List<TableDef> declare(SourceDef source, TableDef table) {
+        throw new SqlException(
+                SqlState.READ_ONLY_SQL_TRANSACTION,
+                "source \"" + source.name() + "\" is read-only: change " + table.name() + " in its database");
+    }
 
     /** Takes away what a dropped source has left upstream, and says what could not be. */
     List<String> remove(SourceDef source);

@@ -43,6 +43,14 @@ public record SourceStatus(
             long slotBytes,
             List<String> leftOut) {}
 
+    /** With this as its trouble, unless it has another. */
+    public SourceStatus orTroubledBy(@Nullable String lesser) {
+        return trouble != null || lesser == null
+                ? this
+                : new SourceStatus(
+                        state, lesser, primary, decoding, replayed, slotBytes, snapshotRows, snapshotPercent, leftOut);
+    }
+
     /** Whether it is taking a snapshot, or copying tables beside the stream. */
     public boolean isCopying() {
         return state == State.SNAPSHOTTING || snapshotRows > 0;

@@ -110,14 +110,17 @@ public record UsedNames(
         List<TableDef> tables = set.relations().stream()
                 .flatMap(relation -> catalog.tableOfRelation(relation).stream())
                 .filter(table -> table.source().equals(source.name()))
+                .filter(table -> !table.isDeclared())
                 .toList();
         return new UsedNames(
                 catalog, source, named.isEmpty() ? Use.MEMBERS : Use.NAMES, tables, named, List.of(), List.of());
     }
 
     private static List<TableDef> namedIn(Statement statement, SourceDef source) {
+        // Only the catalog has a declared table's names.
         return statement.namedTables().stream()
                 .filter(table -> table.source().equals(source.name()))
+                .filter(table -> !table.isDeclared())
                 .toList();
     }
 

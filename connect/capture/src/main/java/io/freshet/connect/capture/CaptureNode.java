@@ -7,6 +7,7 @@ import io.freshet.connect.capture.log.Feeder;
 import io.freshet.connect.capture.log.Intake;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.plan.Catalog;
+import io.freshet.plan.DeclaredTables;
 import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.ForwardingEnv;
@@ -126,7 +127,9 @@ public final class CaptureNode implements Node {
             HostedSource known = hosted.get(source.id());
             if (known != null) {
                 known.redefine(source);
-            } else if (!source.held() && leaving == 0 && hasRoomToOpen(source)) {
+            } else if ((!source.held() || DeclaredTables.areAmong(catalog, List.of(source.name())))
+                    && leaving == 0
+                    && hasRoomToOpen(source)) {
                 hosted.put(source.id(), new HostedSource(new SharedMemory(), source, this::follow));
                 env.offload(() -> connectors.of(source).rehearse(source), () -> {});
             }
@@ -134,7 +137,9 @@ public final class CaptureNode implements Node {
     }
 
     private Feeder follow(Env loop, SourceDef source, Intake intake) {
-        return new SourceFollower(loop, source, intake, connectors.of(source), controller, stores, this::shortage);
+        return source.held()
+                ? new HeldFeeder(latest -> follow(loop, latest, intake))
+                : new SourceFollower(loop, source, intake, connectors.of(source), controller, stores, this::shortage);
     }
 
     private boolean hasRoomToOpen(SourceDef source) {

@@ -211,6 +211,8 @@ final class KafkaClients {
                 : new TargetException(
                         kind,
                         thrown.getClass().getSimpleName() + ": " + thrown.getMessage()
-                                + (kind == Kind.SILENT && producer == null ? KafkaOptions.adviceOnSilence(topic) : ""));
+                                + (kind == Kind.SILENT && producer == null
+                                        ? KafkaOptions.accessTo(topic).adviceOnSilence()
+                                        : ""));
     }
 }

@@ -88,11 +88,22 @@ public final class Sentries {
     private void trace(Plan plan, BitSet needed, BitSet views) {
         DecidingColumns.ofLeaves(plan, needed).forEach((leaf, used) -> {
             if (followed.contains(leaf)) {
-                add(ofScans.computeIfAbsent(leaf, _ -> new Readers()), used, views);
+                add(ofScans.computeIfAbsent(leaf, _ -> new Readers()), withDeclaredKey(leaf, used), views);
             } else if (leaf instanceof Plan.ViewScan scan) {
                 add(readersOf(scan.viewId()), used, views);
             }
         });
+    }
+
+    /** A bad record may have been a delete, or another key's, so its row fails even a view that only counts it. */
+    private static BitSet withDeclaredKey(Plan leaf, BitSet used) {
+        BitSet guarded = (BitSet) used.clone();
+        if (leaf instanceof Plan.TableScan scan
+                && scan.table().isDeclared()
+                && !scan.table().primaryKey().isEmpty()) {
+            guarded.set(scan.table().primaryKey().getFirst());
+        }
+        return guarded;
     }
 
     private static void add(Readers readers, BitSet columns, BitSet views) {

@@ -9,7 +9,19 @@ public record SinkStatement(String name, Action action) implements Statement.Unb
     /** The kinds of target. */
     public enum Into {
         POSTGRES(List.of("url", "table"), List.of()),
-        KAFKA(List.of("brokers", "topic"), List.of("user", "password", "sasl_mechanism", "sslmode", "sslrootcert"));
+        KAFKA(
+                List.of("brokers", "topic"),
+                List.of(
+                        "user",
+                        "password",
+                        "sasl_mechanism",
+                        "sslmode",
+                        "sslrootcert",
+                        "sslcert",
+                        "sslkey",
+                        "oauth_token_url",
+                        "oauth_scope",
+                        "oauth_sslrootcert"));
 
         @SuppressWarnings("ImmutableEnumChecker")
         private final List<String> required;

@@ -2,6 +2,7 @@ package io.freshet.sql.ast;
 
 import io.freshet.plan.IndexDef;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One SQL statement. A {@link Command} is complete as it stands. All others are bound against a catalog. */
@@ -75,8 +76,13 @@ public sealed interface Statement permits Command, Statement.Unbound {
 
     record Truncate(List<Name> tables, boolean restartsIdentity) implements Unbound {}
 
-    /** CREATE TABLE, with each PRIMARY KEY that it declares, of which there must be one. */
-    record CreateTable(Name name, boolean ifNotExists, List<Column> columns, List<PrimaryKey> primaryKeys)
+    /** CREATE TABLE, with each PRIMARY KEY that it declares, and the options after WITH. */
+    record CreateTable(
+            Name name,
+            boolean ifNotExists,
+            List<Column> columns,
+            List<PrimaryKey> primaryKeys,
+            Map<String, String> options)
             implements Unbound {}
 
     record PrimaryKey(@Nullable String name, List<String> columns) {}
@@ -103,7 +109,14 @@ public sealed interface Statement permits Command, Statement.Unbound {
     record DropColumn(String name, boolean ifExists, boolean cascade) implements Alteration {}
 
     /** CREATE MATERIALIZED VIEW, with the text of its query as it was written. */
-    record CreateView(Name name, boolean orReplace, boolean ifNotExists, List<String> columns, Query query, String text)
+    record CreateView(
+            Name name,
+            boolean orReplace,
+            boolean ifNotExists,
+            List<String> columns,
+            boolean isCausal,
+            Query query,
+            String text)
             implements Unbound {}
 
     record CreateIndex(

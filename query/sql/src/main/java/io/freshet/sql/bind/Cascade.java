@@ -1,15 +1,19 @@
 package io.freshet.sql.bind;
 
 import io.freshet.core.SqlError;
+import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.CatalogObject;
+import io.freshet.plan.Declaration;
+import io.freshet.plan.DeclaredTables;
 import io.freshet.plan.InlinedDef;
 import io.freshet.plan.ObjectKind;
 import io.freshet.plan.Premise;
 import io.freshet.plan.Reference;
 import io.freshet.plan.SinkDef;
+import io.freshet.plan.TableDef;
 import io.freshet.plan.Trades;
 import io.freshet.plan.ViewDef;
 import java.util.ArrayList;
@@ -50,6 +54,11 @@ final class Cascade {
         ids.add(object.id());
         catalog.viewOfRelation(object.id()).ifPresent(view -> ids.add(view.id()));
         catalog.tableOfRelation(object.id()).ifPresent(table -> ids.add(table.id()));
+        DeclaredTables.ofRelation(catalog, object.id())
+                .map(TableDef::declaration)
+                .filter(declared -> !declared.holdsErrors())
+                .flatMap(declared -> catalog.object(declared.partner()))
+                .ifPresent(this::drop);
     }
 
     /** Drops the views that pass a test, and the plain views and functions with a reference that does. */
@@ -143,13 +152,24 @@ final class Cascade {
                 case SINK -> changes.add(new CatalogChange.DropSink(object.id()));
                 case INDEX -> changes.add(new CatalogChange.DropIndex(object.id()));
                 case TABLE ->
-                    changes.add(new CatalogChange.DropTable(
-                            catalog.tableOfRelation(object.id()).orElseThrow().id()));
+                    changes.add(dropping(catalog.tableOfRelation(object.id()).orElseThrow()));
                 case SCHEMA -> changes.add(new CatalogChange.DropSchema(object.id()));
                 case MATERIALIZED_VIEW, SOURCE, ROLE, DATABASE -> {}
             }
         }
         return changes;
+    }
+
+    /** A declared table may have another copy by the time of the commit. */
+    private CatalogChange dropping(TableDef table) {
+        Declaration declared = table.declaration();
+        if (declared != null && !ids.contains(declared.partner())) {
+            throw new SqlException(
+                    SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                    "cannot drop table " + table.qualifiedName() + " because "
+                            + catalog.object(declared.partner()).orElseThrow() + " keeps its bad records there");
+        }
+        return new CatalogChange.DropTable(declared == null ? table.id() : table.relation());
     }
 
     /** The catalog finds out which of these still have all their inputs. */

@@ -1,9 +1,11 @@
 package io.freshet.sql.bind;
 
 import io.freshet.core.Check;
+import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Collated;
+import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.Serial;
@@ -15,6 +17,8 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.CatalogObject;
 import io.freshet.plan.ColumnDef;
+import io.freshet.plan.Declaration;
+import io.freshet.plan.DeclaredTables;
 import io.freshet.plan.FilteredScan;
 import io.freshet.plan.KeptView;
 import io.freshet.plan.KeptViews;
@@ -25,6 +29,7 @@ import io.freshet.plan.QualifiedName;
 import io.freshet.plan.Replacements;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Trades;
+import io.freshet.plan.Upstream;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.Wording;
 import io.freshet.sql.ast.Expression;
@@ -34,9 +39,11 @@ import io.freshet.sql.bound.Bound;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Rel;
 import io.freshet.sql.syntax.Parser;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +66,9 @@ final class DefinitionBinder {
     private final Context context;
     private final Catalog catalog;
     private final Names lookup;
+
+    /** Whether the statement has asked for the weaker promise. */
+    private boolean isCausal;
 
     DefinitionBinder(Context context) {
         this.context = context;
@@ -83,6 +93,12 @@ final class DefinitionBinder {
         }
         List<String> names = Lists.map(create.columns(), Statement.Column::name);
         Relations.requireDistinct(names);
+        if (catalog.followed(source).isPresent()) {
+            return define(tag, declare(create, name, names), List.of());
+        }
+        create.options().keySet().forEach(option -> {
+            throw SqlException.unsupported("the table option " + option);
+        });
         List<String> key = primaryKey(create, names);
         context.storeIn("a default");
         List<ColumnDef> columns = Lists.map(
@@ -95,6 +111,26 @@ final class DefinitionBinder {
                 ? table.awaitingKey()
                 : table.withKeyName(create.primaryKeys().getFirst().name());
         return define(tag, lookup.creation(new CatalogChange.CreateTable(keyed), table.id(), source), List.of());
+    }
+
+    /** The source's login may read what no role of Freshet's should. Its connector checks the rest, and adds the table of errors. */
+    private List<CatalogChange> declare(Statement.CreateTable create, QualifiedName name, List<String> names) {
+        lookup.requireSuperuser("declare a table of a followed source");
+        List<String> key = create.primaryKeys().isEmpty() ? List.of() : primaryKey(create, names);
+        context.storeIn("a default");
+        List<ColumnDef> columns = Lists.map(create.columns(), column -> column(column, key.contains(column.name())));
+        long id = newId();
+        TableDef table = new TableDef(id, name.schema(), name.name(), columns, Lists.map(key, names::indexOf));
+        if (context.clusterVersion >= 7) {
+            table = table.with(Upstream.declared(
+                    id, columns.size(), new Declaration(create.options(), Datum.NULL, newId(), false)));
+        }
+        long schema = lookup.schema(name.schema());
+        return Lists.concat(
+                List.of(new CatalogChange.CreateTable(table)),
+                Lists.map(
+                        catalog.rights().defaultGrants(catalog.rights().ownerOf(schema), schema, id),
+                        CatalogChange.ChangeRole::new));
     }
 
     private static List<String> primaryKey(Statement.CreateTable create, List<String> columns) {
@@ -176,6 +212,10 @@ final class DefinitionBinder {
         String tag = "CREATE MATERIALIZED VIEW";
         ViewDef view = view(create);
         QualifiedName name = view.qualifiedName();
+        isCausal = create.isCausal();
+        if (!isCausal && DeclaredTables.areJoinedIn(catalog, view.sources())) {
+            throw weakened(view, "Add WITH (consistency = 'causal') before AS.");
+        }
         if (create.ifNotExists() && lookup.relation(name).isPresent()) {
             return define(tag, List.of(), List.of("relation \"" + view.name() + "\" already exists, skipping"));
         }
@@ -315,6 +355,11 @@ final class DefinitionBinder {
     }
 
     Bound define(String tag, List<CatalogChange> changes, List<String> notices) {
+        for (CatalogChange change : changes) {
+            if (!isCausal && change instanceof CatalogChange.ReplaceView(ViewDef view)) {
+                requireSamePromises(view);
+            }
+        }
         Trades trades = new Trades(catalog);
         List<Premise> premises = List.copyOf(context.premises);
         List<CatalogChange> first = trades.beforeDropping(premises, changes);
@@ -330,6 +375,41 @@ final class DefinitionBinder {
         context.premises.addAll(trades.guards(premises, changes));
         catalog.rights().swappedInputs().check(premises, changes);
         return context.define(tag, changes, notices);
+    }
+
+    /** A new definition must not bring a topic and another source together in a view that never asked for that. */
+    private void requireSamePromises(ViewDef replacement) {
+        ViewDef present = catalog.viewOfRelation(replacement.relation()).orElse(null);
+        if (present == null
+                || present.sources().containsAll(replacement.sources())
+                || !DeclaredTables.areAmong(catalog, catalog.sources())) {
+            return;
+        }
+        Set<Long> changing = new HashSet<>();
+        for (ViewDef view : catalog.views()) {
+            boolean isIt = view.id() == present.id();
+            if (isIt || view.plan().readsAny(changing)) {
+                changing.add(view.id());
+                List<String> sources =
+                        isIt ? replacement.sources() : Lists.concat(view.sources(), replacement.sources());
+                if (DeclaredTables.areJoinedIn(catalog, sources)
+                        && !DeclaredTables.areJoinedIn(catalog, view.sources())) {
+                    throw weakened(
+                            view,
+                            "Replace a materialized view WITH (consistency = 'causal') to allow that for it and its dependents.");
+                }
+            }
+        }
+    }
+
+    private static SqlException weakened(ViewDef view, String advice) {
+        return new SqlError(
+                        SqlState.INVALID_OBJECT_DEFINITION,
+                        "materialized view " + view.name()
+                                + " would join a topic with another source, so its frontiers would not be real moments",
+                        "It would show no record without the commits before it, but might show a commit without the records before it. "
+                                + advice)
+                .toException();
     }
 
     static Bound skip(String tag, String reason) {

@@ -7,6 +7,7 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.ColumnUse;
+import io.freshet.plan.DeclaredTables;
 import io.freshet.plan.FollowedTables;
 import io.freshet.plan.Plan;
 import io.freshet.plan.Reference;
@@ -87,7 +88,12 @@ public final class Replanner {
                 source.id(),
                 revision,
                 tables,
-                replan(catalog.withTables(source.name(), tables, lost), source.name(), lost, newIds),
+                replan(
+                        catalog.withTables(
+                                source.name(), DeclaredTables.reconcile(catalog, source.name(), tables), lost),
+                        source.name(),
+                        lost,
+                        newIds),
                 lost.stream().sorted().toList(),
                 true);
     }

@@ -11,6 +11,8 @@ import io.freshet.plan.CatalogChange;
 import io.freshet.plan.CatalogObject;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.CreationOrder;
+import io.freshet.plan.Declaration;
+import io.freshet.plan.DeclaredTables;
 import io.freshet.plan.Dependents;
 import io.freshet.plan.IndexDef;
 import io.freshet.plan.InlinedDef;
@@ -37,6 +39,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -94,7 +97,9 @@ public final class Export {
                         catalog.schemaNamed(name).filter(catalog::isMade).isPresent())
                 .forEach(name -> export.add("CREATE SCHEMA " + Identifiers.quote(name)));
         catalog.tables().stream()
-                .filter(table -> catalog.followed(table.source()).isEmpty())
+                .filter(table -> table.declaration() == null
+                        ? catalog.followed(table.source()).isEmpty()
+                        : !table.declaration().holdsErrors())
                 .forEach(export::write);
         for (long id : CreationOrder.of(catalog)) {
             if (export.lacking.contains(id)) {
@@ -222,18 +227,28 @@ public final class Export {
 
     private void write(TableDef table) {
         List<String> parts = new ArrayList<>(Lists.map(table.visibleColumns(), Export::column));
-        parts.add((table.keyName() == null ? "" : "CONSTRAINT " + Identifiers.quote(table.keyName()) + " ")
-                + "PRIMARY KEY "
-                + list(Lists.map(
-                        table.primaryKey(),
-                        place -> Identifiers.quote(table.columns().get(place).name()))));
-        add("CREATE TABLE " + new QualifiedName(table.source(), table.name()).quoted() + " " + list(parts));
+        if (!table.primaryKey().isEmpty()) {
+            parts.add((table.keyName() == null ? "" : "CONSTRAINT " + Identifiers.quote(table.keyName()) + " ")
+                    + "PRIMARY KEY "
+                    + list(Lists.map(
+                            table.primaryKey(),
+                            place ->
+                                    Identifiers.quote(table.columns().get(place).name()))));
+        }
+        Declaration declared = table.declaration();
+        add("CREATE TABLE " + new QualifiedName(table.source(), table.name()).quoted() + " " + list(parts)
+                + with(declared == null ? Map.of() : declared.options()));
         write(catalog.indexesOf(table), new QualifiedName(table.source(), table.name()));
     }
 
     private void write(ViewDef view) {
         useZone(view.timeZone());
-        add("CREATE MATERIALIZED VIEW " + view.qualifiedName().quoted() + " AS\n"
+        add("CREATE MATERIALIZED VIEW " + view.qualifiedName().quoted()
+                + with(
+                        DeclaredTables.areJoinedIn(catalog, view.sources())
+                                ? Map.of("consistency", DeclaredTables.CAUSAL)
+                                : Map.of())
+                + " AS\n"
                 + QueryText.named(new StoredQuery(view, catalog).checkedText(), view.words(), view.columns()));
         write(catalog.indexesOf(view), view.qualifiedName());
     }
@@ -344,6 +359,16 @@ public final class Export {
 
     private static String encode(String part) {
         return URLEncoder.encode(part, StandardCharsets.UTF_8).replace("+", "%20");
+    }
+
+    private static String with(Map<String, String> options) {
+        return options.isEmpty()
+                ? ""
+                : " WITH "
+                        + list(new TreeMap<>(options)
+                                .entrySet().stream()
+                                        .map(each -> each.getKey() + " = " + Identifiers.literal(each.getValue()))
+                                        .toList());
     }
 
     private static String list(List<String> items) {

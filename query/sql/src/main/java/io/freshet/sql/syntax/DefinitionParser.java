@@ -2,6 +2,7 @@ package io.freshet.sql.syntax;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.plan.DeclaredTables;
 import io.freshet.plan.IndexDef;
 import io.freshet.sql.ast.Access;
 import io.freshet.sql.ast.Expression;
@@ -12,6 +13,8 @@ import io.freshet.sql.ast.TypeName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** CREATE, ALTER and DROP, each from after its first keyword. */
@@ -157,13 +160,48 @@ final class DefinitionParser {
         boolean ifNotExists = !orReplace && ifNotExists();
         Name name = in.qualifiedName();
         List<String> columns = in.optionalNames();
+        boolean isCausal = isCausal(options());
         in.expect("as");
         Token first = in.peek();
         in.startStoredText();
         Query query = queries.query();
         String text = in.textSince(first);
         withData();
-        return new Statement.CreateView(name, orReplace, ifNotExists, columns, query, text);
+        return new Statement.CreateView(name, orReplace, ifNotExists, columns, isCausal, query, text);
+    }
+
+    private static boolean isCausal(Map<String, String> options) {
+        options.forEach((option, value) -> {
+            if (!option.equals("consistency")) {
+                throw SqlException.unsupported("the view option " + option);
+            }
+            if (!value.equalsIgnoreCase(DeclaredTables.CAUSAL)) {
+                throw new SqlException(
+                        SqlState.INVALID_PARAMETER_VALUE,
+                        "the only consistency that can be chosen is '" + DeclaredTables.CAUSAL + "'");
+            }
+        });
+        return !options.isEmpty();
+    }
+
+    /** Those after WITH, if it comes next. A value is a name or a constant. */
+    private Map<String, String> options() {
+        Map<String, String> options = new TreeMap<>();
+        if (in.accept("with")) {
+            in.expect("(");
+            do {
+                String option = in.label();
+                in.accept("=");
+                if (options.put(
+                                option,
+                                in.sees(",") || in.sees(")") ? "on" : in.next().text())
+                        != null) {
+                    throw new SqlException(SqlState.SYNTAX_ERROR, "the option \"" + option + "\" must be given once");
+                }
+            } while (in.accept(","));
+            in.expect(")");
+        }
+        return options;
     }
 
     private void withData() {
@@ -221,10 +259,7 @@ final class DefinitionParser {
         in.expect(")");
         in.refuse("partition", "by");
         in.refuse("inherits");
-        if (in.sees("with")) {
-            throw SqlException.unsupported("a storage parameter");
-        }
-        return new Statement.CreateTable(name, ifNotExists, columns, keys);
+        return new Statement.CreateTable(name, ifNotExists, columns, keys, options());
     }
 
     private Statement.Column column(List<Statement.PrimaryKey> keys) {

@@ -13,6 +13,7 @@ import io.freshet.controller.client.ControllerClient;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.plan.Catalog;
+import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.NodeStatus;
@@ -100,6 +101,9 @@ public final class Backup {
         long rows = 0;
         for (String source : config.sources()) {
             rows += dump(admin, source, manifest, backup);
+        }
+        for (SourceDef source : SavedLogs.sourcesIn(manifest)) {
+            rows += SavedLogs.save(admin.env(), source, backup);
         }
         List<Integer> skipped = new ArrayList<>();
         for (int shard : config.shardMap().shards()) {

@@ -164,7 +164,21 @@ public final class NewHistory {
             for (String source : original.sources()) {
                 load(admin.env(), source);
             }
-            new CatalogLoad(admin.controller()::restoreCatalog).define(definitions(config));
+            CatalogLoad catalog = new CatalogLoad(admin.controller()::restoreCatalog);
+            // A followed source starts once all else is defined: from its saved rows if it has any, and otherwise with
+            // a new snapshot.
+            List<SourceDef> followed = Catalog.of(manifest.catalog()).followed().stream()
+                    .map(source -> SealedPasswords.reseal(source, original, config))
+                    .toList();
+            catalog.define(definitions(followed, config));
+            for (SourceDef source : SavedLogs.sourcesIn(manifest)) {
+                SavedLogs.load(admin.env(), source, backup);
+            }
+            if (!followed.isEmpty()) {
+                catalog.define(followed.stream()
+                        .<CatalogChange>map(CatalogChange.AlterSource::new)
+                        .toList());
+            }
         }
     }
 
@@ -202,15 +216,12 @@ public final class NewHistory {
         });
     }
 
-    private List<CatalogChange> definitions(ClusterConfig config) {
+    private List<CatalogChange> definitions(List<SourceDef> followed, ClusterConfig config) {
         Catalog saved = Catalog.of(manifest.catalog()).switched();
         Catalog catalog = new Trades(EarlierSwaps.areDueIn(saved) ? saved.apply(EarlierSwaps.conversion(saved)) : saved)
                 .asStated();
         List<CatalogChange> changes = new ArrayList<>();
-        // A followed source has no rows in the backup, and starts with a new snapshot once all else is defined.
-        List<SourceDef> followed = catalog.followed().stream()
-                .map(source -> SealedPasswords.reseal(source, original, config))
-                .toList();
+
         followed.forEach(source -> changes.add(new CatalogChange.CreateSource(source.onHold())));
         catalog.tables().forEach(table -> changes.add(new CatalogChange.CreateTable(table)));
         catalog.tables()
@@ -227,7 +238,7 @@ public final class NewHistory {
         catalog.properties(Property.class)
                 .filter(property -> property.isDeclared() || property instanceof Property.SwappedInput)
                 .forEach(property -> changes.add(new CatalogChange.SetProperty(property)));
-        followed.forEach(source -> changes.add(new CatalogChange.AlterSource(source)));
+
         return changes;
     }
 }

@@ -3,7 +3,9 @@ package io.freshet.cli.backup;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.backup.BackupFolder.Manifest;
+import io.freshet.connect.capture.log.SavedLog;
 import io.freshet.core.Versions;
+import io.freshet.plan.SourceDef;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.real.FileTrees;
 import java.io.IOException;
@@ -68,7 +70,16 @@ final class WholeBackup {
             verify(folder.rowsFile(source));
             readRows(source, chunk -> rows.addAndGet(chunk.rows().size()));
         }
+        for (SourceDef source : SavedLogs.sourcesIn(manifest)) {
+            verify(folder.rowsFile(source.name()));
+            readLog(source.name(), piece -> rows.addAndGet(SavedLogs.rowsIn(piece)));
+        }
         return rows.get();
+    }
+
+    void readLog(String source, Consumer<SavedLog> consumer) throws IOException {
+        Path file = folder.rowsFile(source);
+        require(RecordFile.read(file, SavedLog.class, consumer) == version, file + " belongs to another backup");
     }
 
     void readRows(String source, Consumer<SavedRows> consumer) throws IOException {

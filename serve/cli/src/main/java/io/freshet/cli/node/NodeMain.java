@@ -6,6 +6,7 @@ import io.freshet.connect.capture.CaptureProbes;
 import io.freshet.controller.ControllerNode;
 import io.freshet.core.ClusterVersion;
 import io.freshet.gateway.GatewayNode;
+import io.freshet.kafka.KafkaConnector;
 import io.freshet.postgres.PostgresConnector;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
@@ -70,7 +71,7 @@ public final class NodeMain {
     }
 
     static Node start(Env env) {
-        Connectors connectors = new Connectors(new PostgresConnector(env));
+        Connectors connectors = new Connectors(new PostgresConnector(env), new KafkaConnector(env));
         return switch (env.self().role()) {
             case CONTROLLER -> ControllerNode.start(env, new CaptureProbes(connectors));
             case STORE -> StoreNode.start(env);

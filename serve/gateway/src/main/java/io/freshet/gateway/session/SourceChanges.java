@@ -13,6 +13,7 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.SourceOption;
+import io.freshet.plan.TableDef;
 import io.freshet.runtime.config.Role;
 import io.freshet.sql.ast.SourceStatement;
 import io.freshet.sql.bound.Bound;
@@ -81,6 +82,27 @@ final class SourceChanges {
             }
         };
         return done.thenApply(_ -> new Result.Tag(statement.tag()));
+    }
+
+    /** Has the connector check and complete a table that the statement declares in a followed source. */
+    CompletableFuture<Bound.Define> declare(Job job, Bound.Define define, Catalog catalog) {
+        if (define.changes().isEmpty()
+                || !(define.changes().getFirst() instanceof CatalogChange.CreateTable(TableDef table))
+                || !table.isDeclared()) {
+            return CompletableFuture.completedFuture(define);
+        }
+        SourceDef source = catalog.followed(table.source()).orElseThrow();
+        return job.offload(() -> connectors.of(source).admin().declare(source, table))
+                .thenApply(tables -> new Bound.Define(
+                        define.tag(),
+                        Stream.concat(
+                                        tables.stream().map(CatalogChange.CreateTable::new),
+                                        define.changes().stream().skip(1))
+                                .toList(),
+                        define.notices(),
+                        define.namedTables(),
+                        define.namedEnums(),
+                        define.premises()));
     }
 
     private CompletableFuture<Catalog> create(Job job, Bound.ManageSource bound, SourceStatement.Create create) {

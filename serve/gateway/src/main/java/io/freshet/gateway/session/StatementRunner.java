@@ -205,6 +205,7 @@ final class StatementRunner {
                         .giveFor(define)
                         .thenCompose(_ -> session.transactions.current().awaitTurnOf(job, define.changes()))
                         .thenCompose(_ -> names.checkTables(job, define, planned.catalog()))
+                        .thenCompose(checked -> new SourceChanges(session).declare(job, checked, planned.catalog()))
                         .thenCompose(checked -> session.transactions
                                 .current()
                                 .prepareToDefine(job, checked.guarded())

@@ -8,6 +8,7 @@ import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.gateway.async.Job;
 import io.freshet.plan.Catalog;
+import io.freshet.plan.DeclaredTables;
 import io.freshet.sql.print.Export;
 import io.freshet.sql.print.QueryText;
 import java.util.List;
@@ -47,6 +48,13 @@ final class FreshetSchema {
                         .column("stored_bytes", INT8, ViewState::storedBytes)
                         .column("disk_bytes", INT8, ViewState::diskBytes)
                         .column("costliest_operator", TEXT, ViewState::costliestOperator)
+                        .costly(
+                                "consistency",
+                                TEXT,
+                                (catalog, state) -> DeclaredTables.areAmong(
+                                                catalog, state.view().sources())
+                                        ? DeclaredTables.CAUSAL
+                                        : "real")
                         .build(),
                 SystemRelation.fetched("freshet.definitions", FreshetSchema::definitions)
                         .column("position", SqlType.INT4, Map.Entry::getKey)

@@ -123,6 +123,7 @@ public final class SystemFunctions {
         TransactionFunctions.defineAll();
         Activities.defineFunctions();
         LockFunctions.defineAll();
+        SourceFunctions.defineAll();
         defineWaiting(PG_SLEEP, List.of(FLOAT8), TEXT, SystemFunctions::sleep);
     }
 
@@ -154,7 +155,8 @@ public final class SystemFunctions {
 
     static Optional<SessionFunction> signature(String schema, String name, int arguments) {
         return Optional.ofNullable(
-                        schema.equals("pg_catalog") && !name.startsWith("$")
+                        schema.equals(name.equals(SourceFunctions.WAIT_FOR) ? "freshet" : "pg_catalog")
+                                        && !name.startsWith("$")
                                 ? FUNCTIONS.get(name + "/" + arguments)
                                 : null)
                 .map(Function::signature);

@@ -131,7 +131,9 @@ public final class Definitions {
         List<CatalogChange> more = statement.stream()
                 .filter(change -> !(change instanceof Premise))
                 .toList();
-        more.forEach(change -> tableOf(change, before).ifPresent(table -> checkOwn(table, before)));
+        more.forEach(change -> tableOf(change, before)
+                .filter(table -> !table.isDeclared() || change instanceof CatalogChange.AlterTable)
+                .ifPresent(table -> checkOwn(table, before)));
         // They go before any remaking, which gives views other ids.
         for (CatalogChange change : statement) {
             if (change instanceof Premise premise) {
@@ -205,7 +207,9 @@ public final class Definitions {
         changes.addAll(more);
         for (CatalogChange change : more) {
             if (change instanceof CatalogChange.DropTable(long id)) {
-                before.table(id).ifPresent(table -> altered.add(table, null, created(id)));
+                before.table(id)
+                        .filter(table -> !table.isDeclared())
+                        .ifPresent(table -> altered.add(table, null, created(id)));
             } else if (change instanceof CatalogChange.AlterTable(TableDef table)) {
                 altered.add(before.table(table.id()).orElseThrow(), table, created(table.id()));
             } else if (change instanceof CatalogChange.ReplaceView(ViewDef view)) {
@@ -227,7 +231,11 @@ public final class Definitions {
         if (catalog.followed(table.source()).isPresent()) {
             throw new SqlException(
                     SqlState.READ_ONLY_SQL_TRANSACTION,
-                    "source \"" + table.source() + "\" is read-only: change " + table.name() + " in PostgreSQL");
+                    "source \"" + table.source() + "\" is read-only: "
+                            + (table.isDeclared()
+                                    ? table.name()
+                                            + " gets its rows from a topic, and keeps the columns that it was declared with"
+                                    : "change " + table.name() + " in PostgreSQL"));
         }
     }
 

@@ -38,6 +38,9 @@ public final class MomentFinder {
     /** How long a request for a fresh moment waits for one that has every source that isn't silent. */
     private static final long WIDE_WAIT_MICROS = 1_000_000;
 
+    /** How long it waits for one that also has the causal sources. A reader of those can still get a late one. */
+    private static final long CAUSAL_WAIT_MICROS = 100_000;
+
     private static final long STALLED_MICROS = 700_000;
     /** How often an attempt that delays no commit may be made for each tick, until one looks like succeeding. */
     private static final int TRIES = 12;
@@ -70,6 +73,7 @@ public final class MomentFinder {
     private final Set<Object> running = new HashSet<>();
 
     private final HoldTurns holds;
+    private final CausalSources causal;
     private final List<Request> requests = new ArrayList<>();
     private final Map<String, Long> loggedAt = new HashMap<>();
     private final ReaderRate readers = new ReaderRate();
@@ -90,6 +94,7 @@ public final class MomentFinder {
         this.tickMicros = clock::tickMicros;
         this.proposer = proposer;
         this.holds = new HoldTurns(env, this::attempt);
+        this.causal = new CausalSources(env);
         this.delays = Stage.MOMENT.recorder(env);
         probes.forEach(this::add);
         loggedAt.put(Frontier.TIME, tickMicros.getAsLong());
@@ -155,9 +160,11 @@ public final class MomentFinder {
         if (requests.isEmpty()) {
             return;
         }
+        boolean awaitsCausal = tickMicros.getAsLong() - requests.getFirst().tickMicros() < CAUSAL_WAIT_MICROS;
         List<String> wanted = sources.stream()
-                .filter(source ->
-                        (source.pace() != Pace.SILENT && source.probe().trouble() == null)
+                .filter(source -> source.probe().isCausal()
+                        ? awaitsCausal && sinceLogged(source.name()) < STALLED_MICROS
+                        : (source.pace() != Pace.SILENT && source.probe().trouble() == null)
                                 || sinceLogged(source.name()) < WIDE_WAIT_MICROS)
                 .map(Source::name)
                 .toList();
@@ -252,6 +259,32 @@ public final class MomentFinder {
         if (closed) {
             return;
         }
+        sources.stream().filter(source -> source.probe().isCausal()).forEach(this::readCausal);
+        attemptReal();
+    }
+
+    /** Its time is read first, since a later one would leave the other sources' next moment behind. */
+    private void readCausal(Source source) {
+        OptionalLong time = clock.read();
+        long position = clock.positionMicros();
+        causal.read(
+                source,
+                tickMicros.getAsLong(),
+                () -> {
+                    if (!closed && !requests.isEmpty()) {
+                        attemptReal();
+                    }
+                },
+                (frontier, tick) -> propose(frontier, time, position, tick));
+    }
+
+    private void propose(Frontier frontier, OptionalLong time, long position, long tick) {
+        if (!closed && time.isPresent() && !clock.isBefore(time.getAsLong()) && isWorthLogging(frontier, tick)) {
+            proposer.propose(frontier.join(Frontier.of(Frontier.TIME, position)), time.getAsLong(), tick);
+        }
+    }
+
+    private void attemptReal() {
         requestHold();
         lastAttemptMicros = tickMicros.getAsLong();
         if (circles.size() < 2 || !requests.isEmpty()) {
@@ -300,8 +333,10 @@ public final class MomentFinder {
     }
 
     private void requestHold() {
-        List<Source> heard =
-                sources.stream().filter(source -> source.pace() != Pace.SILENT).toList();
+        List<Source> heard = sources.stream()
+                .filter(source ->
+                        source.pace() != Pace.SILENT && !source.probe().isCausal())
+                .toList();
         List<Source> stoppable = heard.stream()
                 .filter(source -> source.probe().holdStopsCommits())
                 .toList();
@@ -316,6 +351,7 @@ public final class MomentFinder {
     /** A hold that stops commits first waits for those in progress, so such a source is not prompt in its turn. */
     private List<Source> at(Pace pace, List<Source> members) {
         return members.stream()
+                .filter(source -> !source.probe().isCausal())
                 .filter(source -> pace
                         == (source.pace() == Pace.PROMPT
                                         && holds.isDue()
@@ -341,21 +377,19 @@ public final class MomentFinder {
         Attempt.Listener listener = new Attempt.Listener() {
             private OptionalLong time = OptionalLong.empty();
             private long position;
+            private Consumer<Frontier> joining = _ -> {};
 
             @Override
             public void onInstant() {
                 time = clock.read();
                 position = clock.positionMicros();
+                joining = causal.joining(startedAt, (wider, tick) -> propose(wider, time, position, tick));
             }
 
             @Override
             public void onMoment(Frontier frontier) {
-                if (!closed
-                        && time.isPresent()
-                        && !clock.isBefore(time.getAsLong())
-                        && isWorthLogging(frontier, startedAt)) {
-                    proposer.propose(frontier.join(Frontier.of(Frontier.TIME, position)), time.getAsLong(), startedAt);
-                }
+                propose(frontier, time, position, startedAt);
+                joining.accept(frontier);
             }
 
             @Override

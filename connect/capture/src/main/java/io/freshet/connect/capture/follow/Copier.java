@@ -1,5 +1,6 @@
 package io.freshet.connect.capture.follow;
 
+import io.freshet.connect.api.Change;
 import io.freshet.connect.api.Chunk;
 import io.freshet.connect.api.Connection;
 import io.freshet.connect.api.Cut;
@@ -62,6 +63,7 @@ final class Copier {
     private final Set<CopyJob> turns = new LinkedHashSet<>();
 
     private Map<Long, TableDef> definitions = Map.of();
+    private Change.Backlog backlog = Change.Backlog.NONE;
     private long requests;
     private boolean started;
     private boolean woken;
@@ -102,6 +104,7 @@ final class Copier {
     Set<Long> wholeTables() {
         Set<Long> whole = new LinkedHashSet<>(byTable.keySet());
         turns.forEach(job -> whole.remove(job.copy.tableId()));
+        whole.removeAll(backlog.tables());
         return whole;
     }
 
@@ -111,7 +114,13 @@ final class Copier {
     }
 
     CopySummary summary() {
-        return CopySummary.of(jobs.values(), id -> definitionOf(id).qualifiedName());
+        return backlog.tables().isEmpty()
+                ? CopySummary.of(jobs.values(), id -> definitionOf(id).qualifiedName())
+                : new CopySummary(Math.max(1, backlog.rows()), backlog.percent(), List.of());
+    }
+
+    void await(Change.Backlog latest) {
+        backlog = latest;
     }
 
     void define(List<TableDef> tables) {

@@ -95,6 +95,7 @@ final class Pump {
                 }
                 case Change.Draft(byte[] edits) -> drafts.add(edits);
                 case Change.Withdrawal _ -> drafts.withdraw();
+                case Change.Backlog backlog -> copier.await(backlog);
                 case Change.Adoption _ -> {
                     boolean counted = drafts.adopt();
                     attempt.whenApplied(() -> connection.adopted(counted));

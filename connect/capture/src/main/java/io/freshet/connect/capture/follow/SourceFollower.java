@@ -248,7 +248,8 @@ public final class SourceFollower implements Feeder {
     }
 
     private void report() {
-        SourceStatus status = progress.toStatus(link.servers(), catalog.failures());
+        SourceStatus status =
+                progress.toStatus(link.servers(), catalog.failures()).orTroubledBy(link.heldBack());
         meters.show(status, standing.head());
         intake.report(status);
     }

@@ -1,11 +1,14 @@
 package io.freshet.connect.capture.log;
 
 import io.freshet.connect.api.CaptureLog;
+import io.freshet.connect.api.Cursor;
 import io.freshet.connect.api.ReusedPositions;
 import io.freshet.connect.api.SourceStatus;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.core.Check;
 import io.freshet.core.ClusterVersion;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
@@ -13,6 +16,7 @@ import io.freshet.source.BigTransaction;
 import io.freshet.source.SourceProbe;
 import io.freshet.source.SourceProbe.Verdict;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,11 +25,14 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the leader of a followed source's log. It belongs to one loop, and follows the leader by itself. */
 public final class CaptureClient implements CaptureLog {
     private record Question(Consumer<Optional<SourceProbe.Summary>> callback, Timer deadline) {}
+
+    private record Awaited(Predicate<Cursor> test, CompletableFuture<Long> position) {}
 
     /** With this many verdicts outstanding the stream lags, and a few attempts a second are enough. */
     private static final int MANY_VERDICTS = 16;
@@ -34,6 +41,7 @@ public final class CaptureClient implements CaptureLog {
     private static final Duration LAGGING_INTERVAL = Duration.ofMillis(250);
     private static final Duration ASK_AGAIN = Duration.ofMillis(250);
 
+    private static final Duration CURSOR_POLL = Duration.ofMillis(10);
     private static final Duration ELECTION_POLL = Duration.ofMillis(20);
     private static final Duration ELECTION_PATIENCE = Duration.ofSeconds(10);
 
@@ -46,6 +54,8 @@ public final class CaptureClient implements CaptureLog {
     /** Each is answered by any check with its id or a later one. */
     private final NavigableMap<Long, CompletableFuture<Boolean>> checking = new TreeMap<>();
 
+    private final List<Awaited> awaiting = new ArrayList<>();
+
     private @Nullable SourceStatus status;
     private @Nullable ReusedPositions reused;
     private @Nullable Timer askingAgain;
@@ -54,6 +64,7 @@ public final class CaptureClient implements CaptureLog {
     private boolean isWatchingBig;
     private long judgedAtNanos;
     private long nextId;
+    private boolean isPolling;
 
     /** When it was first found that no leader knows the source's state, if that is still so. */
     private @Nullable Long unknownSinceNanos;
@@ -95,6 +106,14 @@ public final class CaptureClient implements CaptureLog {
         checking.put(nextId++, checked);
         if (askingAgain == null) {
             askForCheck();
+        }
+    }
+
+    /** Completes the future with a position at which the log's cursor passes the test. It asks until then, or until the future is done. */
+    public void awaitCursor(Predicate<Cursor> test, CompletableFuture<Long> position) {
+        awaiting.add(new Awaited(test, position));
+        if (!isPolling) {
+            pollCursor();
         }
     }
 
@@ -152,7 +171,29 @@ public final class CaptureClient implements CaptureLog {
         link.close();
         judging.clear();
         onChecked(Long.MAX_VALUE);
+        List.copyOf(awaiting)
+                .forEach(each -> each.position.completeExceptionally(
+                        new SqlException(SqlState.UNDEFINED_OBJECT, "the source has been dropped")));
         List.copyOf(questions.keySet()).forEach(id -> answer(id, Optional.empty()));
+    }
+
+    private void pollCursor() {
+        awaiting.removeIf(each -> each.position.isDone());
+        isPolling = !awaiting.isEmpty();
+        if (isPolling) {
+            if (link.isResponsive()) {
+                link.send(new CaptureProtocol.ReadCursor(nextId++));
+            }
+            env.schedule(CURSOR_POLL, this::pollCursor);
+        }
+    }
+
+    private void onCursor(CaptureProtocol.CursorRead read) {
+        Cursor cursor = read.cursor();
+        awaiting.stream()
+                .filter(each -> cursor != null && each.test.test(cursor))
+                .toList()
+                .forEach(each -> each.position.complete(read.head()));
     }
 
     private void askForCheck() {
@@ -211,7 +252,15 @@ public final class CaptureClient implements CaptureLog {
                 case CaptureProtocol.Summarized summarized ->
                     answer(summarized.id(), Optional.of(summarized.summary()));
                 case CaptureProtocol.Judged judged ->
-                    Check.notNull(judging.remove(judged.id()), "the question").accept(judged.verdict());
+                    Check.notNull(
+                                    judged.verdict() instanceof Verdict.Deferred
+                                            ? judging.get(judged.id())
+                                            : judging.remove(judged.id()),
+                                    "the question")
+                            .accept(judged.verdict());
+                case CaptureProtocol.CursorRead read -> onCursor(read);
+                case CaptureProtocol.Saved _, CaptureProtocol.Loaded _ ->
+                    throw new IllegalStateException("no image was asked for");
             }
         }
 

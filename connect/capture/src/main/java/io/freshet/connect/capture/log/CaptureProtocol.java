@@ -1,5 +1,6 @@
 package io.freshet.connect.capture.log;
 
+import io.freshet.connect.api.Cursor;
 import io.freshet.connect.api.ReusedPositions;
 import io.freshet.connect.api.SourceStatus;
 import io.freshet.consensus.client.LeaderLink;
@@ -62,6 +63,21 @@ public final class CaptureProtocol {
     @Tag(3)
     record CheckHistory(long id) implements Request {}
 
+    /** Asks where the log stands. Any leader's answer will do, since what it has applied is committed. */
+    @Tag(200)
+    @Since(7)
+    record ReadCursor(long id) implements Request {}
+
+    /** Asks for the next piece of the session's image, which the first such request takes. */
+    @Tag(201)
+    @Since(7)
+    record Save() implements Request {}
+
+    /** It is answered only while the source is on hold. */
+    @Tag(202)
+    @Since(7)
+    record Load(SavedLog piece) implements Request {}
+
     public sealed interface Reply {}
 
     @Tag(1)
@@ -80,4 +96,16 @@ public final class CaptureProtocol {
 
     @Tag(4)
     record HistoryChecked(long id, @Nullable ReusedPositions reused) implements Reply {}
+
+    @Tag(200)
+    @Since(7)
+    record CursorRead(long id, long head, @Nullable Cursor cursor) implements Reply {}
+
+    @Tag(201)
+    @Since(7)
+    record Saved(SavedLog piece) implements Reply {}
+
+    @Tag(202)
+    @Since(7)
+    record Loaded() implements Reply {}
 }

@@ -21,6 +21,11 @@ public interface Feeder {
     /** Stops, and gives the feeder for the source as it is now defined. */
     Feeder redefine(SourceDef latest);
 
+    /** Whether it writes nothing, so that a restore may. */
+    default boolean isHeld() {
+        return false;
+    }
+
     /** The leadership has ended. */
     void stop();
 }

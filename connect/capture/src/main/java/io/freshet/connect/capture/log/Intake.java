@@ -10,6 +10,7 @@ import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.net.Link;
 import io.freshet.source.SourceProbe;
 import io.freshet.source.log.LogEntry;
@@ -241,13 +242,24 @@ public final class Intake {
         clients.add(link);
         link.send(new CaptureProtocol.Reported(status));
         return new Link.Listener<>() {
+            private @Nullable LogImage image;
+
             @Override
             public void onMessage(CaptureProtocol.Request request) {
                 switch (request) {
+                    case CaptureProtocol.Save _ ->
+                        whenConfirmed(() -> {
+                            image = image == null ? new LogImage(tables) : image;
+                            env.offloadBulk(image::next, piece -> link.send(new CaptureProtocol.Saved(piece)));
+                        });
+                    case CaptureProtocol.Load(SavedLog piece) -> load(piece, link);
                     case CaptureProtocol.Judge judge -> verdicts.ask(judge, link, Check.notNull(feeder, "the feeder"));
                     case CaptureProtocol.WatchBigTransactions _ -> drafts.watch(link);
                     case CaptureProtocol.Summarize(long id) ->
                         whenConfirmed(() -> link.send(new CaptureProtocol.Summarized(id, summary())));
+                    case CaptureProtocol.ReadCursor(long id) ->
+                        link.send(new CaptureProtocol.CursorRead(
+                                id, standing().head(), standing().cursor()));
                     case CaptureProtocol.CheckHistory(long id) ->
                         whenConfirmed(() -> Check.notNull(feeder, "the feeder")
                                 .checkHistory(reused -> link.send(new CaptureProtocol.HistoryChecked(id, reused))));
@@ -319,6 +331,14 @@ public final class Intake {
                 stop();
             }
         });
+    }
+
+    private void load(SavedLog piece, Link<CaptureProtocol.Reply> link) {
+        if (Check.notNull(feeder, "the feeder").isHeld()) {
+            LogImage.commandsFor(piece, env.config().get(ClusterSetting.HISTORY_BASE))
+                    .forEach(command -> append(Command.CODEC.encode(command)));
+            whenApplied(() -> link.send(new CaptureProtocol.Loaded()));
+        }
     }
 
     private Feeds newFeeds() {

@@ -2,6 +2,7 @@ package io.freshet.connect.capture.log;
 
 import io.freshet.connect.api.Edits;
 import io.freshet.connect.api.Keys;
+import io.freshet.connect.api.StampedEdits;
 import io.freshet.core.Check;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.RowMapView;
@@ -35,6 +36,7 @@ final class Resolver {
     private final Sweeper sweeper;
     private final RowBuilder changes = new RowBuilder();
     private final RowBuilder scratch = new RowBuilder();
+    private final Stamps stamps = new Stamps();
     private @Nullable Long misfit;
     private @Nullable Long spoiled;
 
@@ -268,6 +270,12 @@ final class Resolver {
             long table = edits.tableId();
             PartCopy copy = copies.of(table, edits.key());
             Slice oldKey = edits.oldRow();
+            Slice stamp = StampedEdits.stampIn(oldKey);
+            if (stamp != null) {
+                TableDef definition = Check.notNull(database.table(table).definition(), "the table's definition");
+                widen(table, stamps.put(definition, edits.key(), stamp, edits.newRow(), rows));
+                continue;
+            }
             if (Edits.isOfPut(oldKey)) {
                 oldKey = copy != null || rows.get(table, edits.key()) != null ? edits.key() : null;
                 if (oldKey == null && edits.newRow() == null) {

@@ -51,7 +51,13 @@ final class Verdicts {
 
     void ask(CaptureProtocol.Judge request, Link<CaptureProtocol.Reply> link, Feeder feeder) {
         tickets++;
-        open.add(new Question(tickets, request.id(), feeder.probe(tickets, request.readings()), link));
+        Question question = new Question(tickets, request.id(), feeder.probe(tickets, request.readings()), link);
+        open.add(question);
+        question.readings().whenTaken(hasMoved -> {
+            if (open.contains(question)) {
+                link.send(new CaptureProtocol.Judged(question.id(), new Verdict.Deferred(false, hasMoved)));
+            }
+        });
     }
 
     void onApplied(Command command, Standing log) {

@@ -1,4 +1,4 @@
-package io.freshet.postgres.server;
+package io.freshet.runtime.tls;
 
 import java.io.IOException;
 import java.net.Socket;
@@ -69,7 +69,7 @@ public final class Authorities extends X509ExtendedTrustManager {
     /** Those of a PEM file. Unless the revocations are null, each authority of a chain needs its list among them. */
     public static Authorities in(Path file, @Nullable Collection<CRL> revocations)
             throws IOException, GeneralSecurityException {
-        return new Authorities(List.of(LibpqTls.certificates(file)), revocations);
+        return new Authorities(List.of(PemFiles.certificates(file)), revocations);
     }
 
     public static Authorities ofJdk() throws GeneralSecurityException {

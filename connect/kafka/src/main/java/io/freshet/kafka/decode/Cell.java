@@ -1,0 +1,185 @@
+package io.freshet.kafka.decode;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonParser;
+import io.freshet.core.SqlException;
+import io.freshet.expr.Datum;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeKind;
+import io.freshet.expr.value.ArrayValues;
+import io.freshet.expr.value.Jsonb;
+import io.freshet.expr.value.Times;
+import io.freshet.expr.value.ValueType;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes one column's values of what records hold: {@link Json}'s values, bytes, and the times of {@code java.time}. What has no
+ * meaning of its own for the type is read as SQL reads its text, in UTC.
+ */
+final class Cell {
+    private static final int UUID_BYTES = 16;
+    private static final int MOST_WHOLE_DIGITS = 19;
+
+    private final String name;
+    private final SqlType type;
+    private final TypeKind kind;
+    private final ValueType forms;
+    private final @Nullable ChronoUnit epochUnit;
+    private final @Nullable Cell element;
+
+    Cell(String name, SqlType type, @Nullable ChronoUnit epochUnit) {
+        this.name = name;
+        this.type = type;
+        this.kind = type.kind();
+        this.forms = ValueType.of(type);
+        this.epochUnit = epochUnit;
+        this.element = type.isArray() ? new Cell(name, type.elementType(), epochUnit) : null;
+    }
+
+    SqlType type() {
+        return type;
+    }
+
+    /** The one form of all equal values. */
+    Datum key(Datum value) {
+        return ValueType.of(type.withoutModifier()).key(value);
+    }
+
+    /** The value that a parser stands on. The common ones take no detour. */
+    Datum at(JsonParser parser) throws IOException {
+        if (!isJson()) {
+            switch (parser.currentToken()) {
+                case VALUE_STRING -> {
+                    return of(parser.getText());
+                }
+                case VALUE_NUMBER_INT -> {
+                    JsonParser.NumberType size = parser.getNumberType();
+                    if (size == JsonParser.NumberType.INT && kind == TypeKind.INT4) {
+                        return Datum.of(parser.getIntValue());
+                    } else if (size != JsonParser.NumberType.BIG_INTEGER && kind == TypeKind.INT8) {
+                        return Datum.of(parser.getLongValue());
+                    }
+                }
+                case VALUE_NUMBER_FLOAT -> {
+                    if (kind.isFloat()) {
+                        // Its text tells a zero from an underflow.
+                        double value = kind == TypeKind.FLOAT8 ? parser.getDoubleValue() : parser.getFloatValue();
+                        return value != 0 && Double.isFinite(value) ? Datum.ofDouble(value) : of(parser.getText());
+                    }
+                }
+                default -> {}
+            }
+        }
+        return ofJson(Json.valueAt(parser));
+    }
+
+    /** For a value of a JSON document, in which a string is never a document itself. */
+    Datum ofJson(@Nullable Object value) {
+        if (element != null && value instanceof List<?> list) {
+            return ArrayValues.of(list.stream().map(element::ofJson).toList());
+        }
+        return of(value != null && isJson() ? Json.write(value) : value);
+    }
+
+    Datum of(@Nullable Object value) {
+        try {
+            return switch (value) {
+                case null -> Datum.NULL;
+                case String text -> parse(text);
+                case Object other when isJson() -> parse(Json.write(other));
+                case Number number -> ofNumber(number);
+                case Instant instant when isTimestamp() -> ofInstant(instant);
+                case byte[] bytes -> ofBytes(bytes);
+                case List<?> list
+                when element != null ->
+                    ArrayValues.of(list.stream().map(element::of).toList());
+                case List<?> _, Map<?, ?> _ -> parse(Json.write(value));
+                default -> parse(value.toString());
+            };
+        } catch (SqlException | ArithmeticException | DateTimeException e) {
+            throw bad(String.valueOf(e.getMessage()));
+        }
+    }
+
+    BadRecord bad(String reason) {
+        return new BadRecord("column " + name + ": " + reason);
+    }
+
+    private Datum ofNumber(Number number) {
+        if (isTimestamp()) {
+            if (epochUnit == null) {
+                throw bad("a number is no time, unless the table has the option epoch_unit");
+            }
+            BigDecimal count = bounded(number);
+            return ofMicros(
+                    count.multiply(BigDecimal.valueOf(epochUnit.getDuration().toNanos(), 3))
+                            .setScale(0, RoundingMode.HALF_EVEN)
+                            .longValueExact());
+        }
+        if (kind == TypeKind.DATE || kind == TypeKind.TIME || kind == TypeKind.INTERVAL || kind == TypeKind.BYTEA) {
+            throw bad("a number is no " + type);
+        }
+        if (kind == TypeKind.FLOAT8 && (number instanceof Double || number instanceof Float)) {
+            return Datum.ofDouble(number.doubleValue());
+        }
+        boolean mayBeWhole = kind.isInteger() && !(number instanceof Long || number instanceof Integer);
+        return parse(mayBeWhole ? bounded(number).stripTrailingZeros().toPlainString() : number.toString());
+    }
+
+    /** An exponent costs a few bytes to write, and any amount of memory to spell out. */
+    private BigDecimal bounded(Number number) {
+        if (!Double.isFinite(number.doubleValue())) {
+            throw bad(number + " is out of range");
+        }
+        BigDecimal exact = new BigDecimal(number.toString());
+        if (Math.abs((long) exact.precision() - exact.scale()) > MOST_WHOLE_DIGITS) {
+            throw bad(number + " is out of range");
+        }
+        return exact;
+    }
+
+    private Datum ofInstant(Instant instant) {
+        return ofMicros(Math.addExact(
+                Math.multiplyExact(instant.getEpochSecond(), Times.MICROS_PER_SECOND),
+                (instant.getNano() + 500) / 1000));
+    }
+
+    private Datum ofMicros(long since1970) {
+        return forms.fit(Datum.of(Times.plusMicros(Times.UNIX_EPOCH, since1970)), false);
+    }
+
+    private Datum ofBytes(byte[] bytes) {
+        return kind == TypeKind.BYTEA || (kind == TypeKind.UUID && bytes.length == UUID_BYTES)
+                ? Datum.of(bytes)
+                : forms.parse(bytes, 0, bytes.length);
+    }
+
+    private Datum parse(String text) {
+        byte[] utf8 = text.getBytes(UTF_8);
+        // Java writes a question mark for half a surrogate pair.
+        for (byte each : utf8) {
+            if (each == '?') {
+                Jsonb.checkString(text);
+                break;
+            }
+        }
+        return forms.parse(utf8, 0, utf8.length);
+    }
+
+    private boolean isJson() {
+        return kind == TypeKind.JSON || kind == TypeKind.JSONB;
+    }
+
+    private boolean isTimestamp() {
+        return kind == TypeKind.TIMESTAMPTZ || kind == TypeKind.TIMESTAMP;
+    }
+}

@@ -1,0 +1,36 @@
+package io.freshet.kafka.feed;
+
+import io.freshet.connect.api.Cursor;
+import io.freshet.core.codec.Codec;
+import io.freshet.core.codec.Since;
+import java.util.Map;
+
+/**
+ * The log's cursor.
+ *
+ * @param resyncs the source's count of these when its topics were last checked
+ * @param tables by their ids
+ * @param copies the id of each, by its relation
+ */
+@Since(7)
+public record Places(long resyncs, Map<Long, Place> tables, Map<Long, Long> copies) {
+    private static final Codec<Places> CODEC = Codec.of(Places.class);
+
+    public static Places of(Cursor cursor) {
+        return CODEC.decode(cursor.bytes());
+    }
+
+    static Places none(long resyncs) {
+        return new Places(resyncs, Map.of(), Map.of());
+    }
+
+    /** Whether a table has read all up to an offset. */
+    public boolean hasPassed(long relation, int partition, long offset) {
+        Place place = tables.get(copies.getOrDefault(relation, relation));
+        return place != null && place.loss() == null && place.of(partition).next() > offset;
+    }
+
+    Cursor toCursor() {
+        return new Cursor(CODEC.encode(this));
+    }
+}

@@ -1,0 +1,165 @@
+package io.freshet.kafka.feed;
+
+import io.freshet.connect.api.Origin;
+import io.freshet.connect.api.Stall;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.kafka.decode.RecordDecoder;
+import io.freshet.kafka.decode.Registry;
+import io.freshet.kafka.decode.TableSpec;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.TableDef;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The tables of one connection, in step with the catalog and checked against their topics. It belongs to the connection's thread. */
+final class Streams implements AutoCloseable {
+    private static final long LEAST_BUFFER_BYTES = 1 << 20;
+    private static final long MOST_BUFFER_BYTES = 128 << 20;
+
+    private final KafkaLink link;
+    private final Brokers brokers;
+    private final Runnable onChange;
+    private final RandomGenerator random = new SecureRandom();
+    private final List<TableStream> streams = new CopyOnWriteArrayList<>();
+    private final Map<Long, Place> logged;
+    private @Nullable Registry registry;
+    private long resyncs;
+    private long catalogVersion = -1;
+
+    Streams(KafkaLink link, Brokers brokers, Places logged, Runnable onChange) {
+        this.link = link;
+        this.brokers = brokers;
+        this.onChange = onChange;
+        this.logged = new HashMap<>(logged.tables());
+        this.resyncs = logged.resyncs();
+    }
+
+    /** Any thread may ask. */
+    List<TableStream> all() {
+        return streams;
+    }
+
+    List<Brokers.Topic> topics() {
+        return streams.stream().map(stream -> stream.topic).toList();
+    }
+
+    Places places() {
+        Places places = new Places(resyncs, new TreeMap<>(), new TreeMap<>());
+        for (TableStream stream : streams) {
+            places.tables().put(stream.spec.table().id(), stream.place());
+            places.copies()
+                    .put(stream.spec.table().relation(), stream.spec.table().id());
+        }
+        return places;
+    }
+
+    /** Whether {@link #follow} has anything to do. */
+    boolean areBehind(Origin origin) {
+        Catalog catalog = link.host.catalog();
+        if (catalogVersion < 0
+                || (catalog.version() != catalogVersion
+                        && !TopicTables.of(origin).hasJust(TopicTables.declaredIn(catalog, link.source)))) {
+            return true;
+        }
+        catalogVersion = catalog.version();
+        if (registry != null) {
+            registry.tidy();
+        }
+        return false;
+    }
+
+    /**
+     * Takes up the catalog's tables, and gives them as the log is to have them.
+     *
+     * @param notes gets the rows of errors that say which records a RESYNC has given up
+     */
+    TopicTables follow(TopicTables known, RowBuilder notes) throws Stall {
+        // This node's catalog may be too old to have a table that the log has.
+        Catalog heard = link.host.catalog();
+        Catalog catalog = known.hasJust(TopicTables.declaredIn(heard, link.source)) ? heard : link.confirmSource();
+        TopicTables tables = known.following(TopicTables.declaredIn(catalog, link.source), false, random);
+        for (TableStream stream : List.copyOf(streams)) {
+            if (tables.find(stream.spec.table().relation()).isEmpty()) {
+                stream.close();
+                streams.remove(stream);
+            }
+        }
+        for (TableDef table : tables.readers()) {
+            if (streams.stream().noneMatch(stream -> stream.spec.table().id() == table.id())) {
+                tables = open(table, tables, notes);
+            }
+        }
+        resyncs = link.source.resyncs();
+        catalogVersion = catalog.version();
+        return Set.copyOf(tables.definitions()).equals(Set.copyOf(known.definitions()))
+                ? known
+                : tables.after(catalog.revisionOf(link.source));
+    }
+
+    @Override
+    public void close() {
+        streams.forEach(TableStream::close);
+        if (registry != null) {
+            registry.close();
+        }
+    }
+
+    private TopicTables open(TableDef table, TopicTables known, RowBuilder notes) throws Stall {
+        TableSpec spec = TableSpec.of(table);
+        String name = spec.topic();
+        Brokers.Topic topic = brokers.topic(name)
+                .orElseThrow(() -> Stall.stopped(
+                        "topic " + name + " does not exist. Make it again, or drop table " + table.qualifiedName()));
+        if (topic.cleaning().compacts() && !spec.isKeyed()) {
+            throw Stall.stopped("topic " + spec.topic() + " is now compacted, so append table " + table.qualifiedName()
+                    + " could miss records. Change its cleanup.policy, or drop the table");
+        }
+        Continuity found = Continuity.of(
+                Objects.requireNonNullElseGet(logged.remove(table.id()), () -> Place.atStartOf(table)), topic);
+        if (!found.gaps().isEmpty() && resyncs == link.source.resyncs()) {
+            throw Continuity.stop(spec, found.gaps().getFirst().reason());
+        }
+        TopicTables tables = known;
+        Place place = found.place();
+        if (spec.isKeyed() && !found.gaps().isEmpty()) {
+            tables = known.copyingAgain(table, random);
+            spec = TableSpec.of(tables.find(table.relation()).orElseThrow());
+            place = Place.in(topic, false).truncatedAt(place.truncatedAtMillis());
+        }
+        long errorsId = tables.errorsOf(table).id();
+        for (Continuity.Gap gap : found.gaps()) {
+            RecordDecoder.note(notes, errorsId, place.serial(), gap.partition(), gap.offset(), gap.reason());
+            place = place.numberedUpTo(place.serial() + 1);
+        }
+        Registry schemas = spec.needsRegistry() ? registryFor(table) : null;
+        long bufferBytes = Math.clamp(
+                link.loop.mapMemoryBytes() / 4 / tables.readers().size(), LEAST_BUFFER_BYTES, MOST_BUFFER_BYTES);
+        streams.add(new TableStream(
+                spec,
+                errorsId,
+                topic,
+                place,
+                new Fetcher(brokers, topic.name(), place, bufferBytes, onChange),
+                link.loop.pool(),
+                schemas,
+                link.tallies));
+        return tables;
+    }
+
+    private Registry registryFor(TableDef table) throws Stall {
+        if (!link.access.hasRegistry()) {
+            throw Stall.stopped(
+                    "table " + table.qualifiedName() + " needs a registry: give the source one with ALTER SOURCE");
+        }
+        registry = registry == null ? new Registry(link.access.openRegistry()) : registry;
+        return registry;
+    }
+}

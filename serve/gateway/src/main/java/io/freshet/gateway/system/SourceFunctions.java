@@ -1,0 +1,54 @@
+package io.freshet.gateway.system;
+
+import io.freshet.core.Frontier;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.Datum;
+import io.freshet.expr.SqlType;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.settings.Setting;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.SourceDef;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** {@code freshet.wait_for}. */
+final class SourceFunctions {
+    /** The only function of the schema {@code freshet} that a session computes. */
+    static final String WAIT_FOR = "wait_for";
+
+    private SourceFunctions() {}
+
+    static void defineAll() {
+        SystemFunctions.defineActing(
+                WAIT_FOR, List.of(SqlType.TEXT, SqlType.TEXT), SqlType.TEXT, SourceFunctions::waitFor);
+    }
+
+    /** Waits until a source's log has a place of its upstream's, and has the session's later reads reflect it. */
+    private static CompletableFuture<Datum> waitFor(Caller caller, Job job, List<Datum> arguments) {
+        String name = arguments.get(0).text();
+        Catalog catalog = caller.cluster().catalog();
+        SourceDef source = catalog.followed(name)
+                .filter(_ -> caller.user().sources(catalog).contains(name))
+                .orElseThrow(() ->
+                        new SqlException(SqlState.UNDEFINED_OBJECT, "there is no followed source \"" + name + "\""));
+        CompletableFuture<Long> position = job.newWait();
+        caller.cluster()
+                .capture(source)
+                .awaitCursor(
+                        caller.cluster()
+                                .connectors()
+                                .of(source)
+                                .awaited(source, catalog, arguments.get(1).text()),
+                        position);
+        return position.thenApply(head -> {
+            Frontier reached = Frontier.of(name, head);
+            caller.settings()
+                    .set(
+                            Setting.MIN_FRONTIER.sqlName(),
+                            caller.settings().minFrontier().join(reached).toString(),
+                            false);
+            return Datum.of(reached.toString());
+        });
+    }
+}
