@@ -21,15 +21,21 @@ import java.util.stream.Stream;
  * which must be in {@code FRESHET_KAFKA_CLASSPATH} or else on this JVM's class path. It ends with this JVM.
  */
 public final class KafkaBroker implements AutoCloseable {
+    public static final String CLASS_PATH = "FRESHET_KAFKA_CLASSPATH";
+
+    private static final List<String> SMALL = List.of("-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
+    private static final List<String> LOADED = List.of("-Xms2g", "-Xmx2g", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20");
     private static final Duration PATIENCE = Duration.ofMinutes(3);
     private static final Duration POLL = Duration.ofMillis(50);
 
     private final int port = ReservedPorts.next();
     private final int loginPort = ReservedPorts.next();
     private final Path folder;
+    private final List<String> javaOptions;
     private Process process;
 
-    private KafkaBroker(List<String> settings) throws IOException {
+    private KafkaBroker(List<String> javaOptions, List<String> settings) throws IOException {
+        this.javaOptions = javaOptions;
         folder = Files.createTempDirectory("freshet-kafka");
         Files.writeString(
                 folder.resolve("broker.properties"),
@@ -56,8 +62,17 @@ public final class KafkaBroker implements AutoCloseable {
 
     /** A broker with further lines for its properties. */
     public static KafkaBroker start(String... settings) {
+        return start(SMALL, List.of(settings));
+    }
+
+    /** One with a heap and a compiler for a benchmark. */
+    public static KafkaBroker startForLoad() {
+        return start(LOADED, List.of("socket.send.buffer.bytes=-1", "socket.receive.buffer.bytes=-1"));
+    }
+
+    private static KafkaBroker start(List<String> javaOptions, List<String> settings) {
         try {
-            return new KafkaBroker(List.of(settings));
+            return new KafkaBroker(javaOptions, settings);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -109,23 +124,24 @@ public final class KafkaBroker implements AutoCloseable {
 
     private Process launch() throws IOException {
         Path log = folder.resolve("broker.log");
-        String classPath =
-                System.getenv().getOrDefault("FRESHET_KAFKA_CLASSPATH", System.getProperty("java.class.path"))
-                        + File.pathSeparator
-                        + Path.of(URI.create(KafkaBroker.class
-                                .getProtectionDomain()
-                                .getCodeSource()
-                                .getLocation()
-                                .toString()));
-        Process started = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-Xmx512m",
-                        "-XX:+UseSerialGC",
-                        "-XX:TieredStopAtLevel=1",
-                        "-cp",
-                        classPath,
-                        Launcher.class.getName(),
-                        folder.resolve("broker.properties").toString())
+        String classPath = System.getenv().getOrDefault(CLASS_PATH, System.getProperty("java.class.path"))
+                + File.pathSeparator
+                + Path.of(URI.create(KafkaBroker.class
+                        .getProtectionDomain()
+                        .getCodeSource()
+                        .getLocation()
+                        .toString()));
+        Process started = new ProcessBuilder(Stream.of(
+                                List.of(Path.of(System.getProperty("java.home"), "bin", "java")
+                                        .toString()),
+                                javaOptions,
+                                List.of(
+                                        "-cp",
+                                        classPath,
+                                        Launcher.class.getName(),
+                                        folder.resolve("broker.properties").toString()))
+                        .flatMap(List::stream)
+                        .toList())
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile())
                 .start();

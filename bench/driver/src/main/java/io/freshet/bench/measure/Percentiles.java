@@ -6,7 +6,7 @@ import org.HdrHistogram.Histogram;
 public record Percentiles(double p50, double p99, double p999, double max) {
     static final int DIGITS = 2;
 
-    static Percentiles of(Histogram nanos) {
+    public static Percentiles of(Histogram nanos) {
         return new Percentiles(
                 Clock.millis(nanos.getValueAtPercentile(50)),
                 Clock.millis(nanos.getValueAtPercentile(99)),

@@ -57,6 +57,7 @@ public final class RootCommand {
             StubCommand.class,
             RoutesCommand.class,
             ScaleOutCommand.class,
+            EventsCommand.class,
             FaultCommand.class,
             ExportCommand.class,
             BackupCommand.class,
