@@ -17,6 +17,7 @@ import io.freshet.dataflow.operator.ConstantOperator;
 import io.freshet.dataflow.operator.ExchangeOperator;
 import io.freshet.dataflow.operator.ExpandOperator;
 import io.freshet.dataflow.operator.FilterOperator;
+import io.freshet.dataflow.operator.FirstFewOperator;
 import io.freshet.dataflow.operator.HoldingOperator;
 import io.freshet.dataflow.operator.IndexOperator;
 import io.freshet.dataflow.operator.JoinOperator;
@@ -25,7 +26,9 @@ import io.freshet.dataflow.operator.Operator;
 import io.freshet.dataflow.operator.OutputOperator;
 import io.freshet.dataflow.operator.ProjectOperator;
 import io.freshet.dataflow.operator.Relay;
+import io.freshet.dataflow.operator.RisingBound;
 import io.freshet.dataflow.operator.SentryOperator;
+import io.freshet.dataflow.operator.Surge;
 import io.freshet.dataflow.operator.ThresholdOperator;
 import io.freshet.dataflow.operator.TopKOperator;
 import io.freshet.dataflow.operator.Workspace;
@@ -37,6 +40,7 @@ import io.freshet.dataflow.optimize.Program;
 import io.freshet.dataflow.state.StateStore;
 import io.freshet.plan.JoinKind;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +63,7 @@ final class Circuit {
     private final Workspace workspace;
     private final List<Stage> stages;
     private final List<ExchangeOperator> exchanges = new ArrayList<>();
+    private final List<ThresholdOperator> thresholds = new ArrayList<>();
     private final Map<Node, Operator> operators = new HashMap<>();
 
     private final Map<Integer, Operator> feedbacks = new HashMap<>();
@@ -135,7 +140,16 @@ final class Circuit {
         });
     }
 
+    List<Surge> surges(long fromMicros, long toMicros, long leastRows) {
+        return thresholds.stream()
+                .filter(threshold -> !threshold.isStopped())
+                .flatMap(threshold -> threshold.surges(fromMicros, toMicros, leastRows).stream())
+                .sorted(Comparator.comparingLong(Surge::atMicros))
+                .toList();
+    }
+
     void setTime(long microsSince1970) {
+        thresholds.forEach(threshold -> threshold.setTime(microsSince1970));
         if (here.contains(NO_KEY)) {
             clock.set(microsSince1970);
         }
@@ -149,6 +163,7 @@ final class Circuit {
                 operatorOf(node.inputs().getLast()).addReader(join.input(1));
             }
             case ThresholdOperator threshold -> {
+                thresholds.add(threshold);
                 operatorOf(node.input()).addReader(threshold);
                 operatorOf(node.inputs().getLast()).addReader(threshold.boundInput());
             }
@@ -193,10 +208,15 @@ final class Circuit {
             case Op.Aggregate aggregate ->
                 new AggregateOperator(
                         aggregate, node.input().types(), growing.contains(node.input()), columns, workspace);
+            case Op.TopK top
+            when FirstFewOperator.suits(top) ->
+                new FirstFewOperator(top, node.input().types(), growing.contains(node.input()), columns, workspace);
             case Op.TopK top -> new TopKOperator(top, node.input().types(), columns, workspace);
-            case Op.Window window -> new WindowOperator(window, node.input().types(), columns, workspace);
+            case Op.Window window ->
+                new WindowOperator(window, node.input().types(), growing.contains(node.input()), columns, workspace);
             case Op.Threshold threshold ->
-                new ThresholdOperator(threshold, node.types().get(threshold.column()), columns, workspace);
+                new ThresholdOperator(
+                        threshold, node.types().get(threshold.column()), RisingBound.of(node), columns, workspace);
             case Op.Clock _ -> clock;
             case Op.Fixpoint fixpoint -> FixpointOperator.of(fixpoint, workspace);
             case Op.Feedback feedback -> feedback(feedback.loop());

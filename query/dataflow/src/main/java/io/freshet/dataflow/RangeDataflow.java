@@ -1,6 +1,7 @@
 package io.freshet.dataflow;
 
 import io.freshet.core.row.RowBatch;
+import io.freshet.dataflow.operator.Surge;
 import io.freshet.dataflow.state.Tape;
 import java.util.List;
 
@@ -97,6 +98,12 @@ public interface RangeDataflow {
 
     /** Between two stages, stops the operators that work only for these views and others that it has given up on, and soon frees their state. */
     void evict(List<Long> views);
+
+    /**
+     * The seconds, in order and within so long of this time, in which one comparison with the time changes for at least so many of this range's rows.
+     * It changes nothing, and is called between steps. It looks at about a million rows for each comparison, and misses what lies behind those.
+     */
+    List<Surge> surges(long nowMicros, long horizonMicros, long leastRows);
 
     /** Any thread may call this at any time. It holds for the step that is under way too. */
     void setPatience(Patience patience);

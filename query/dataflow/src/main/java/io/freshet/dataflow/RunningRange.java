@@ -9,6 +9,7 @@ import io.freshet.dataflow.batch.Layout;
 import io.freshet.dataflow.batch.UpdateCollapser;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.operator.Results;
+import io.freshet.dataflow.operator.Surge;
 import io.freshet.dataflow.operator.Timesheet;
 import io.freshet.dataflow.operator.Workspace;
 import io.freshet.dataflow.optimize.Program;
@@ -160,6 +161,11 @@ final class RunningRange implements RangeDataflow {
         BitSet places = new BitSet();
         views.stream().mapToInt(viewIds::indexOf).filter(place -> place >= 0).forEach(places::set);
         evictions.evict(places);
+    }
+
+    @Override
+    public List<Surge> surges(long nowMicros, long horizonMicros, long leastRows) {
+        return circuit.surges(nowMicros, nowMicros + horizonMicros, leastRows);
     }
 
     @Override

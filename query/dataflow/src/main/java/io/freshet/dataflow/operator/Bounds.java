@@ -141,7 +141,7 @@ final class Bounds extends HoldingOperator {
         return last;
     }
 
-    private Bound bound(Datum value) {
+    Bound bound(Datum value) {
         Vector vector = new Vector(1);
         value.setIn(vector, 0);
         ByteArrayList sortKey = new ByteArrayList();

@@ -19,7 +19,6 @@ import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /**
  * The first k rows of each partition: d(top(A)) = top(A + dA) − top(A).
@@ -61,18 +60,12 @@ public final class TopKOperator extends HoldingOperator {
     public TopKOperator(Op.TopK top, List<SqlType> inputTypes, Columns columns, Workspace workspace) {
         this.tagColumn = top.tagColumn();
         this.limits = top.limits().stream().mapToLong(Long::longValue).toArray();
-        this.numbered = top.numbered() && columns.live().get(inputTypes.size());
-        this.sieve = new Sieve(columns.input());
-        this.packing = new Packing(Columns.toArray(top.partition()));
-        int[] stored = IntStream.of(columns.input())
-                .filter(column -> top.ties() || columns.live().get(column))
-                .toArray();
-        this.order = new RowOrder(inputTypes, stored, top.partition(), top.order(), top.ties());
-        int[] places = IntStream.concat(
-                        IntStream.of(stored), numbered ? IntStream.of(inputTypes.size()) : IntStream.empty())
-                .map(column -> columns.live().get(column) ? column : Layout.SKIP)
-                .toArray();
-        this.layout = new Layout(columns.width(), places);
+        TopRows shape = TopRows.of(top, inputTypes, columns);
+        this.numbered = shape.numbered();
+        this.sieve = shape.sieve();
+        this.packing = shape.partition();
+        this.order = shape.order();
+        this.layout = shape.layout();
         this.target = workspace.checked(this::emit);
         this.memory = new WorkingMemory(workspace);
         this.partitions = workspace.store().table(DIRTY + 1);

@@ -7,4 +7,12 @@ public interface Blobs {
     byte[] get(int blob);
 
     void remove(int blob);
+
+    /** The array that holds a blob, until the next change to any. It must not be written. */
+    byte[] page(int blob);
+
+    /** Where the blob starts in that. */
+    int start(int blob);
+
+    int length(int blob);
 }

@@ -22,8 +22,22 @@ final class PagedBlobs implements Blobs, Tape.Part {
 
     @Override
     public byte[] get(int blob) {
-        int start = Arena.offset(blob) + Integer.BYTES;
-        return Arrays.copyOfRange(arena.page(blob), start, start + arena.getInt(blob, 0));
+        return Arrays.copyOfRange(page(blob), start(blob), start(blob) + length(blob));
+    }
+
+    @Override
+    public byte[] page(int blob) {
+        return arena.page(blob);
+    }
+
+    @Override
+    public int start(int blob) {
+        return Arena.offset(blob) + Integer.BYTES;
+    }
+
+    @Override
+    public int length(int blob) {
+        return arena.getInt(blob, 0);
     }
 
     @Override

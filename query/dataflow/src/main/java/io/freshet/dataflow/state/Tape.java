@@ -87,7 +87,7 @@ public final class Tape {
         return source != null;
     }
 
-    byte[] bytes(byte[] array) {
+    public byte[] bytes(byte[] array) {
         int length = number(array.length);
         byte[] bytes = isLoading() ? new byte[length] : array;
         for (int done = 0, part; done < length; done += part) {

@@ -76,8 +76,7 @@ final class Sum implements Accumulator {
                 exact.add(Numerics.of(total, scale(group)), 1);
                 exact.add(Numerics.of(0, scale(group)), count - 1);
             }
-            Datum result = fold.kind() == AggregateKind.AVG ? exact.average() : exact.sum();
-            (bigint ? toBigint(result) : result).addTo(out);
+            resultOf(exact, fold).addTo(out);
         } else if (count == 0) {
             out.addNull();
         } else if (bigint) {
@@ -152,6 +151,12 @@ final class Sum implements Accumulator {
 
     private void setExtra(int group, int blob, int scale) {
         table.setWord(group, extraSlot, (long) scale << Integer.SIZE | blob);
+    }
+
+    /** Integers must have been added as numerics. */
+    static Datum resultOf(ExactSum exact, Fold fold) {
+        Datum result = fold.kind() == AggregateKind.AVG ? exact.average() : exact.sum();
+        return fold.type().kind() == TypeKind.INT8 ? toBigint(result) : result;
     }
 
     private static Datum toBigint(Datum numeric) {

@@ -62,6 +62,14 @@ final class Segment {
         return rows;
     }
 
+    int coreStart() {
+        return coreStart;
+    }
+
+    int coreEnd() {
+        return coreEnd;
+    }
+
     int peerGroups() {
         return peerStarts.size() - 1;
     }
@@ -114,8 +122,11 @@ final class Segment {
     /**
      * Whether no row looks at both the core and a cut. Then every row that the change can affect is here, with all that it
      * looks at.
+     *
+     * @param cancels whether the change is known to leave nothing for frames from the start to carry beyond the core
      */
-    boolean isWideEnough(List<Frame> frames) {
+    boolean isWideEnough(boolean cancels) {
+        List<Frame> frames = cancels ? shape.movingFrames() : shape.frames();
         for (int row = 0; row < size() && (cutBefore || cutAfter); row++) {
             int low = row;
             int high = row + 1;
@@ -125,7 +136,7 @@ final class Segment {
                 low = Math.min(low, Math.min(start, end));
                 high = Math.max(high, Math.max(start, end));
             }
-            boolean seesCore = high >= coreStart && (low <= coreEnd || shape.looksBackToStart());
+            boolean seesCore = high >= coreStart && (low <= coreEnd || (shape.looksBackToStart() && !cancels));
             if (seesCore && ((cutBefore && low == 0) || (cutAfter && high == size()))) {
                 return false;
             }

@@ -54,6 +54,21 @@ final class SlidingFold {
         addExcluded(segment, row, 1);
     }
 
+    boolean isCumulative() {
+        return cumulative;
+    }
+
+    /** The aggregate of the whole partition, while its frame starts with that and hasn't been moved. */
+    void appendTotal(RowBuilder out) {
+        groups.appendResults(group, out);
+    }
+
+    /** In place of moving such a frame through a segment, puts the new core in the old one's place. */
+    void replaceCore(Segment old, Segment current) {
+        add(current, current.coreStart(), current.coreEnd(), 1);
+        add(old, old.coreStart(), old.coreEnd(), -1);
+    }
+
     private void addExcluded(Segment segment, int row, long diff) {
         int from = Math.max(start, segment.excludedStart(frame, row));
         int to = Math.min(end, segment.excludedEnd(frame, row));

@@ -6,6 +6,7 @@ import io.freshet.dataflow.operator.WorkingMemory;
 import io.freshet.dataflow.state.SortedBag;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Consecutive rows of a partition, with their counts.
@@ -13,6 +14,26 @@ import java.util.Arrays;
  * @param cut whether the partition goes on beyond them, away from the change
  */
 record Stretch(RowBatch rows, boolean cut) {
+    Stretch followedBy(Stretch next) {
+        return new Stretch(RowBatch.concat(List.of(rows, next.rows)), false);
+    }
+
+    /** The number of its rows, counting every copy. */
+    long copies() {
+        long copies = 0;
+        for (RowBatch.Cursor cursor = rows.cursor(); cursor.next(); ) {
+            copies += cursor.diff();
+        }
+        return copies;
+    }
+
+    /** The least key after this one. */
+    static ByteArrayList successorOf(ByteArrayList key) {
+        ByteArrayList successor = new ByteArrayList(key);
+        successor.add((byte) 0);
+        return successor;
+    }
+
     /** The entries from one key to another, both included. */
     static Stretch between(SortedBag.Cursor cursor, ByteArrayList from, ByteArrayList to, WorkingMemory memory) {
         RowBatch.Builder rows = RowBatch.builder();
@@ -28,9 +49,15 @@ record Stretch(RowBatch rows, boolean cut) {
         return new Stretch(rows.build(), false);
     }
 
-    /** At most {@code limit} of the partition's entries that come just before a key. */
-    static Stretch before(SortedBag.Cursor cursor, int partition, ByteArrayList end, int limit, WorkingMemory memory) {
-        ByteArrayList first = new ByteArrayList();
+    /** At most {@code limit} of the partition's entries that come just before a key. The first one's key, if there is any, is left in {@code first}. */
+    static Stretch before(
+            SortedBag.Cursor cursor,
+            int partition,
+            ByteArrayList end,
+            int limit,
+            ByteArrayList first,
+            WorkingMemory memory) {
+        first.clear();
         int count = 0;
         boolean more = cursor.seekBefore(end) && cursor.prefix() == partition;
         for (; more && count < limit; more = cursor.previous() && cursor.prefix() == partition) {
@@ -42,9 +69,7 @@ record Stretch(RowBatch rows, boolean cut) {
 
     /** At most {@code limit} of the partition's entries that come just after a key. */
     static Stretch after(SortedBag.Cursor cursor, int partition, ByteArrayList start, int limit, WorkingMemory memory) {
-        ByteArrayList successor = new ByteArrayList(start);
-        successor.add((byte) 0);
-        return from(cursor, partition, successor, limit, memory);
+        return from(cursor, partition, successorOf(start), limit, memory);
     }
 
     static int compare(ByteArrayList first, ByteArrayList second) {
