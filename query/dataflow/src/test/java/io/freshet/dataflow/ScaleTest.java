@@ -95,7 +95,9 @@ class ScaleTest {
                 "SELECT k, length((array_agg(repeat('x', 200) ORDER BY v DESC))[1]) FROM s.big GROUP BY k",
                 "SELECT big.id, small.v FROM s.big JOIN s.small ON small.id = big.k ORDER BY big.v DESC LIMIT 1",
                 "SELECT count(*) FROM s.big x, LATERAL (SELECT id FROM s.big y WHERE y.v < x.v ORDER BY y.v DESC LIMIT 1) z",
-                "SELECT count(*) FROM s.big x JOIN s.big y ON int4range(y.v, y.v + 2) @> x.v"
+                "SELECT count(*) FROM s.big x JOIN s.big y ON int4range(y.v, y.v + 2) @> x.v",
+                "SELECT count(*) FROM s.big x JOIN s.big y ON circle(point(y.v / 300, y.v % 300), 1)::polygon @> point(x.v / 300, x.v % 300)",
+                "SELECT count(*) FROM s.big x JOIN s.big y ON point(y.v / 300, y.v % 300) <-> point(x.v / 300, x.v % 300) < 1.5"
             })
     void aLaterRowAndItsChangedParentTakeLittleWork(String query) {
         ViewDef view = schema.view("v", query);
@@ -111,6 +113,68 @@ class ScaleTest {
 
         assertThat(chunks).isLessThan(FEW_CHUNKS);
         assertThat(contents.lines(view)).singleElement().isNotEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED.code());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "rank()",
+                "dense_rank()",
+                "row_number()",
+                "percent_rank()",
+                "sum(k)",
+                "avg(id)",
+                "max(id)",
+                "first_value(id)"
+            })
+    void aRowThatPassesAFewOthersCostsOnlyThose(String function) {
+        ViewDef view = schema.view("v", "SELECT id, " + function + " OVER (ORDER BY v) FROM s.big");
+        Ranges ranges = start(view, 1, Long.MAX_VALUE);
+        ranges.feed(big, rows(ROWS, id -> id % 7));
+        ranges.completeStep(contents);
+
+        chunks = 0;
+        for (int id : new int[] {100, ROWS / 2}) {
+            ranges.feed(
+                    big,
+                    row(-1, id, id % 7, id)
+                            .addAll(row(1, id, id % 7, id + 50).build())
+                            .build());
+            ranges.feed(
+                    big,
+                    row(-1, id + 50, (id + 50) % 7, id + 50)
+                            .addAll(row(1, id + 50, (id + 50) % 7, id).build())
+                            .build());
+        }
+        ranges.completeStep(contents);
+
+        assertThat(chunks).isLessThan(12);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "avg(now() - to_timestamp(big.v))",
+                "avg(extract(epoch FROM now() - to_timestamp(big.v)))",
+                "max(now() - to_timestamp(big.v))",
+                "sum(big.v * small.v)",
+                "avg(big.v::numeric(12, 2) * (1 - small.v * 0.01))",
+                "sum(big.v::numeric - small.v)"
+            })
+    void aNewTimeOrRateCostsARowForEachGroup(String aggregate) {
+        ViewDef view = schema.view("v", "SELECT " + aggregate + " FROM s.big JOIN s.small ON small.id = big.k");
+        Ranges ranges = start(view, 2, Long.MAX_VALUE);
+        ranges.setTime(0);
+        ranges.feed(small, row(1, 1, 1, 5).build());
+        ranges.feed(big, rows(ROWS, _ -> 1));
+        ranges.completeStep(contents);
+
+        chunks = 0;
+        ranges.setTime(1_000_000);
+        ranges.feed(small, row(-1, 1, 1, 5).addAll(row(1, 1, 1, 6).build()).build());
+        ranges.completeStep(contents);
+
+        assertThat(chunks).isLessThan(FEW_CHUNKS);
     }
 
     @ParameterizedTest

@@ -29,7 +29,7 @@ final class Ages {
     private static final Set<String> RISING_FIELDS = Set.of("epoch", "day", "days");
 
     /** {@code time - value}, or with {@code ahead} the other way round. Both have one kind of type. */
-    private record Age(Expr time, Expr value, boolean ahead) {
+    record Age(Expr time, Expr value, boolean ahead) {
         static Optional<Age> of(Expr expr) {
             if (!(expr instanceof Expr.Call(String name, List<Expr> operands, SqlType _))
                     || !name.equals("-")
@@ -119,7 +119,7 @@ final class Ages {
     }
 
     /** The age in a number that never falls as the age rises, such as {@code extract(epoch FROM now() - x) / 3600}. */
-    private static Optional<Expr> ageWithin(Expr number) {
+    static Optional<Expr> ageWithin(Expr number) {
         if (number.type().kind().category() != 'N') {
             return Optional.empty();
         }

@@ -13,6 +13,7 @@ import io.freshet.plan.AggregateCall;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Lowers GROUP BY to plain folds over groups of identically encoded keys. */
@@ -24,6 +25,16 @@ final class Aggregates {
     }
 
     Node aggregate(Node input, List<Expr> keyExprs, List<AggregateCall> calls) {
+        if (input.op() instanceof Op.Project(List<Expr> below)
+                && below.stream().anyMatch(Exprs::usesNow)
+                && calls.stream().allMatch(call -> call.order().isEmpty())) {
+            // An age that a subquery names must be seen as one.
+            UnaryOperator<Expr> inlined = expr -> Exprs.substitute(expr, below);
+            return aggregate(
+                    input.input(),
+                    keyExprs.stream().map(inlined).toList(),
+                    calls.stream().map(call -> call.mapExpressions(inlined)).toList());
+        }
         List<Measure> measures = new ArrayList<>();
         Function<Measure, Expr> resultOf =
                 measure -> new Expr.Column(keyExprs.size() + Lists.intern(measures, measure), measure.type());

@@ -38,7 +38,12 @@ final class Calls {
      * @param resultOf arranges for a measure to be computed, and gives its column
      */
     static Expr express(Node input, AggregateCall call, Function<Measure, Expr> resultOf) {
-        return new Calls(input, call, resultOf).result();
+        Calls calls = new Calls(input, call, resultOf);
+        return AgeAggregates.express(
+                        call,
+                        (kind, argument, type) ->
+                                resultOf.apply(Measure.of(kind, calls.filtered(argument), false, type)))
+                .orElseGet(calls::result);
     }
 
     private Expr result() {

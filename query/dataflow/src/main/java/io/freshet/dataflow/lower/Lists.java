@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Small helpers for the lists that lowering is full of. */
-final class Lists {
+public final class Lists {
     private Lists() {}
 
     static <T> List<T> concat(List<? extends T> first, List<? extends T> second) {
@@ -12,7 +12,7 @@ final class Lists {
     }
 
     /** The item's place in the list, to which it is added if it isn't there. */
-    static <T> int intern(List<T> list, T item) {
+    public static <T> int intern(List<T> list, T item) {
         if (!list.contains(item)) {
             list.add(item);
         }

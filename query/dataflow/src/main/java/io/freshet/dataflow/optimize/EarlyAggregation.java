@@ -1,21 +1,28 @@
 package io.freshet.dataflow.optimize;
 
+import io.freshet.dataflow.graph.Condition;
 import io.freshet.dataflow.graph.Fold;
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.JoinKey;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
+import io.freshet.dataflow.lower.Lists;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.aggregate.AggregateKind;
 import io.freshet.plan.JoinKind;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Aggregates one side of a join before the join, and merges the partial results after it. The join then stores a row for
@@ -69,7 +76,7 @@ final class EarlyAggregation {
         }
         if (below.op() instanceof Op.Join join && canSplit(aggregate)) {
             for (int side = 0; side < (join.kind().keepsRight() ? 2 : 1); side++) {
-                Optional<Node> early = new Attempt(aggregate, columns, join, below.inputs(), side).make();
+                Optional<Node> early = new Attempt(aggregate, columns, below, side).make();
                 if (early.isPresent()) {
                     return early.get();
                 }
@@ -81,23 +88,30 @@ final class EarlyAggregation {
     /** Tries one side of a join. */
     private final class Attempt {
         private final Op.Aggregate aggregate;
+
         /** The aggregate's input columns, as expressions over the join's. */
         private final List<Expr> columns;
 
+        private final Node original;
         private final Op.Join join;
         private final int side;
         private final Node rows;
         private final Node other;
+
         /** Where the side's columns start in the join's. */
         private final int offset;
 
-        Attempt(Op.Aggregate aggregate, List<Expr> columns, Op.Join join, List<Node> inputs, int side) {
+        /** The folds whose arguments read both sides, and can be factored. */
+        private final Map<Fold, Terms> factored = new LinkedHashMap<>();
+
+        Attempt(Op.Aggregate aggregate, List<Expr> columns, Node original, int side) {
             this.aggregate = aggregate;
             this.columns = columns;
-            this.join = join;
+            this.original = original;
+            this.join = (Op.Join) original.op();
             this.side = side;
-            this.rows = inputs.get(side);
-            this.other = inputs.get(1 - side);
+            this.rows = original.inputs().get(side);
+            this.other = original.inputs().get(1 - side);
             this.offset = side == 0 ? 0 : other.width();
         }
 
@@ -106,9 +120,24 @@ final class EarlyAggregation {
             for (int key : aggregate.keys()) {
                 Exprs.columns(columns.get(key)).stream().filter(this::isOwn).forEach(c -> keys.add(c - offset));
             }
-            return aggregate.folds().stream().allMatch(this::canMove) && pays(keys)
-                    ? Optional.of(merge(List.copyOf(keys), partial(List.copyOf(keys))))
-                    : Optional.empty();
+            if (!aggregate.folds().stream().allMatch(fold -> canMove(fold) || factor(fold)) || !pays(keys)) {
+                return Optional.empty();
+            }
+            Expr ownIsTame = areTame(true, offset);
+            Expr otherIsTame = areTame(false, side == 0 ? rows.width() : 0);
+            Node tameRows = keep(rows, ownIsTame);
+            List<Node> branches =
+                    new ArrayList<>(List.of(partials(List.copyOf(keys), tameRows, keep(other, otherIsTame))));
+            // Pairs with an infinity or a thousand digits are multiplied one by one.
+            if (!ownIsTame.equals(Exprs.TRUE)) {
+                branches.add(unfactored(keep(rows, Exprs.not(ownIsTame)), other));
+            }
+            if (!otherIsTame.equals(Exprs.TRUE)) {
+                branches.add(unfactored(tameRows, keep(other, Exprs.not(otherIsTame))));
+            }
+            return Optional.of(graph.add(
+                    merging(aggregate),
+                    branches.size() == 1 ? branches.getFirst() : graph.add(new Op.Union(), branches)));
         }
 
         /** A padded row must give each fold a NULL, as it will when it is padded with NULL partial results. */
@@ -117,9 +146,40 @@ final class EarlyAggregation {
             if (fold.countsRows()) {
                 return !padded;
             }
-            Expr argument = columns.get(fold.columns().getFirst());
+            Expr argument = argumentOf(fold);
             return Exprs.columns(argument).stream().allMatch(this::isOwn)
                     && (!padded || argument instanceof Expr.Column);
+        }
+
+        private boolean factor(Fold fold) {
+            if (fold.countsRows()
+                    || (fold.kind() != AggregateKind.SUM && fold.kind() != AggregateKind.COUNT)
+                    || Exprs.readsOnly(argumentOf(fold), column -> !isOwn(column))) {
+                return false;
+            }
+            Terms.of(argumentOf(fold), original, this::isOwn)
+                    .filter(terms -> join.kind() == JoinKind.INNER
+                            || (side == 0 && terms.unbounded().isEmpty()))
+                    .ifPresent(terms -> factored.put(fold, terms));
+            return factored.containsKey(fold);
+        }
+
+        private Expr argumentOf(Fold fold) {
+            return columns.get(fold.columns().getFirst());
+        }
+
+        /** The condition on the rows of this side or the other, whose columns start there. */
+        private Expr areTame(boolean own, int start) {
+            return Exprs.and(factored.values().stream()
+                    .flatMap(terms -> terms.unbounded().stream())
+                    .distinct()
+                    .filter(column -> isOwn(column) == own)
+                    .map(column -> Terms.isTame(Exprs.shiftColumns(original.column(column), -start)))
+                    .toList());
+        }
+
+        private Node keep(Node input, Expr condition) {
+            return condition.equals(Exprs.TRUE) ? input : graph.filter(input, List.of(Condition.holds(condition)));
         }
 
         private boolean pays(SortedSet<Integer> keys) {
@@ -135,41 +195,80 @@ final class EarlyAggregation {
             return joinKeys * estimates.combinations(rows, others) * MIN_REDUCTION <= estimates.rows(rows);
         }
 
-        private Node partial(List<Integer> keys) {
-            List<Integer> read = aggregate.folds().stream()
-                    .flatMap(fold -> fold.columns().stream())
+        /** Rows of the aggregate's keys and partial results. */
+        private Node partials(List<Integer> keys, Node own, Node others) {
+            Partial partial = new Partial();
+            // Until their number is known, the partial results are taken to come after all of the join's columns.
+            List<Expr> results =
+                    aggregate.folds().stream().map(partial::resultOf).toList();
+            Graph.Extended extended = graph.extend(own, partial.arguments);
+            List<Fold> folds = partial.folds.stream()
+                    .map(fold -> fold.map(extended.places()::get))
                     .toList();
-            Graph.Extended extended = graph.extend(
-                    rows,
-                    read.stream()
-                            .map(column -> Exprs.shiftColumns(columns.get(column), -offset))
-                            .toList());
-            List<Fold> folds = aggregate.folds().stream()
-                    .map(fold -> fold.map(column -> extended.places().get(read.indexOf(column))))
-                    .toList();
-            return belowJoins(new Op.Aggregate(keys, folds, true), extended.node());
-        }
-
-        private Node merge(List<Integer> keys, Node partial) {
+            Node grouped = belowJoins(new Op.Aggregate(keys, folds, true), extended.node());
             List<JoinKey> joinKeys = join.keys().stream()
                     .map(key -> side == 0
                             ? new JoinKey(keys.indexOf(key.left()), key.right(), key.nullsMatch())
                             : new JoinKey(key.left(), keys.indexOf(key.right()), key.nullsMatch()))
                     .toList();
-            Node joined = graph.add(
-                    new Op.Join(join.kind(), joinKeys), side == 0 ? List.of(partial, other) : List.of(other, partial));
-            int otherShift = side == 0 ? partial.width() - rows.width() : 0;
-            List<Expr> outputs = new ArrayList<>();
-            for (int key : aggregate.keys()) {
-                outputs.add(Exprs.remapColumns(
-                        columns.get(key), c -> isOwn(c) ? offset + keys.indexOf(c - offset) : c + otherShift));
-            }
-            outputs.addAll(joined.columns().subList(offset + keys.size(), offset + partial.width()));
-            return graph.add(merging(aggregate), graph.project(joined, outputs));
+            Node joined = graph.add(new Op.Join(join.kind(), joinKeys), inOrder(grouped, others));
+            int otherShift = side == 0 ? grouped.width() - rows.width() : 0;
+            IntUnaryOperator place = c -> c >= original.width()
+                    ? offset + keys.size() + c - original.width()
+                    : isOwn(c) ? offset + keys.indexOf(c - offset) : c + otherShift;
+            return graph.project(
+                    joined,
+                    Stream.concat(aggregate.keys().stream().map(columns::get), results.stream())
+                            .map(output -> Exprs.remapColumns(output, place))
+                            .toList());
+        }
+
+        /** The same from some of the two sides' rows, as the join pairs them. */
+        private Node unfactored(Node own, Node others) {
+            Node pairs = graph.project(graph.add(join, inOrder(own, others)), columns);
+            List<Fold> folds = aggregate.folds().stream()
+                    .map(fold -> factored.containsKey(fold) && fold.kind() == AggregateKind.SUM
+                            ? Fold.of(fold.kind(), fold.columns().getFirst(), SqlType.NUMERIC)
+                            : fold)
+                    .toList();
+            return graph.add(new Op.Aggregate(aggregate.keys(), folds, true), pairs);
+        }
+
+        private List<Node> inOrder(Node own, Node others) {
+            return side == 0 ? List.of(own, others) : List.of(others, own);
         }
 
         private boolean isOwn(int column) {
             return column >= offset && column < offset + rows.width();
+        }
+
+        /** Gathers the folds of the side's rows. Their columns are places in {@link #arguments}. */
+        private final class Partial {
+            final List<Expr> arguments = new ArrayList<>();
+            final List<Fold> folds = new ArrayList<>();
+
+            Expr resultOf(Fold fold) {
+                Terms terms = factored.get(fold);
+                if (terms == null) {
+                    return columnOf(fold.map(column -> placeOf(columns.get(column))));
+                }
+                return fold.kind() == AggregateKind.SUM ? terms.sum(this::fold) : terms.count(this::fold);
+            }
+
+            private Expr fold(AggregateKind kind, Expr argument) {
+                SqlType type = kind == AggregateKind.SUM
+                        ? SqlType.NUMERIC
+                        : kind == AggregateKind.COUNT ? SqlType.INT8 : argument.type();
+                return columnOf(Fold.of(kind, placeOf(argument), type));
+            }
+
+            private int placeOf(Expr argument) {
+                return Lists.intern(arguments, Exprs.shiftColumns(argument, -offset));
+            }
+
+            private Expr columnOf(Fold fold) {
+                return new Expr.Column(original.width() + Lists.intern(folds, fold), fold.type());
+            }
         }
     }
 }

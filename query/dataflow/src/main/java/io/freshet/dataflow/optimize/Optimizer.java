@@ -30,7 +30,7 @@ public final class Optimizer {
             Set<Technique> techniques) {
         Estimates estimates = new Estimates(hints);
         EarlyAggregation early = new EarlyAggregation(graph, estimates);
-        List<Node> ordered = Reordering.apply(graph, Bands.find(graph, views), scans);
+        List<Node> ordered = Reordering.apply(graph, Bands.find(graph, Grids.find(graph, estimates, views)), scans);
         LateFilters late = new LateFilters(graph, estimates, ordered);
         List<Node> reshaped = Graph.rewrite(ordered, (node, inputs) -> switch (node.op()) {
             case Op.Join join when techniques.contains(Technique.SHARED_INDEXES) -> late.join(join, inputs);

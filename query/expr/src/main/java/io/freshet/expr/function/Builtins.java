@@ -41,6 +41,15 @@ public final class Builtins {
     /** A text as a cast to the type of the NULL that comes with it needs it. */
     public static final String RESPELLED = "$respelled@" + Spellings.SINCE;
 
+    /** The levels of the {@link io.freshet.expr.geometry.Grid} cells within a distance of a shape. */
+    public static final String GRID_LEVELS = "$grid_levels@7";
+
+    /** The numbers of the same cells. */
+    public static final String GRID_CELLS = "$grid_cells@7";
+
+    /** The number of a point's cell in a level, or NULL. */
+    public static final String GRID_CELL = "$grid_cell@7";
+
     /** The sum of two floats, which overflows to an infinity. */
     public static final String UNCHECKED_SUM = "$unchecked_sum";
 

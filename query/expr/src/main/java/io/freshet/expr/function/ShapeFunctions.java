@@ -4,15 +4,21 @@ import io.freshet.expr.Datum;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.geometry.Box;
 import io.freshet.expr.geometry.Circle;
+import io.freshet.expr.geometry.Grid;
 import io.freshet.expr.geometry.Point;
 import io.freshet.expr.geometry.Polygon;
+import io.freshet.expr.value.ArrayValues;
 import io.freshet.expr.value.Floats;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.ToDoubleBiFunction;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 
 /** Operators, functions and casts of points, boxes, polygons and circles. */
 final class ShapeFunctions {
@@ -38,6 +44,31 @@ final class ShapeFunctions {
         functions.defineParts();
         functions.defineTests();
         functions.defineDistances();
+        functions.defineGrid();
+    }
+
+    private void defineGrid() {
+        cellsAround(POINT, (point, distance) -> Grid.around(new Box(point, point), distance));
+        cellsAround(BOX, Grid::around);
+        cellsAround(POLYGON, (polygon, distance) -> Grid.around(polygon.bounds(), distance));
+        cellsAround(
+                CIRCLE,
+                (circle, distance) -> Grid.around(
+                        new Box(circle.center(), circle.center()), circle.radius() + Math.max(distance, 0)));
+        library.strict(Builtins.GRID_CELL + "(point, int8) int8", a -> {
+            OptionalLong cell = Grid.cellOf(POINT.at(a, 0), a.word(1));
+            return cell.isPresent() ? Datum.of(cell.getAsLong()) : Datum.NULL;
+        });
+    }
+
+    private <T> void cellsAround(Shape<T> shape, BiFunction<T, Double, List<Grid.Cell>> cells) {
+        BiConsumer<String, ToLongFunction<Grid.Cell>> define = (name, part) -> library.strict(
+                name + "(" + shape.name + ", float8) int8[]",
+                a -> ArrayValues.of(cells.apply(shape.at(a, 0), a.real(1)).stream()
+                        .<Datum>map(cell -> Datum.of(part.applyAsLong(cell)))
+                        .toList()));
+        define.accept(Builtins.GRID_LEVELS, Grid.Cell::level);
+        define.accept(Builtins.GRID_CELLS, Grid.Cell::number);
     }
 
     private void defineParts() {
