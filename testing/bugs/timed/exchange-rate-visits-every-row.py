@@ -30,6 +30,6 @@ lab.trickle(lambda n, dice: f"UPDATE app.payments SET amount = amount + 1 WHERE 
 lab.canaries()
 lab.measure("quiet", 5, counts=False)
 lab.measure("one rate", 8, lambda: lab.trigger("UPDATE app.rates SET rate = 1.5 WHERE currency = 1"))
-lab.trickle(lambda n, _: f"UPDATE app.rates SET rate = rate + 0.0001", 1)
+lab.trickle(lambda n, _: "UPDATE app.rates SET rate = rate + 0.0001", 1)
 lab.measure("all rates each second", 25)
 lab.finish()
