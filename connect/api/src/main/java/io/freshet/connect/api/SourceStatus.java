@@ -35,13 +35,18 @@ public record SourceStatus(
         return new SourceStatus(state, "capture is starting", null, null, 0, 0, 0, 0, List.of());
     }
 
-    /** The part of it that a connector knows. */
+    /**
+     * The part of it that a connector knows.
+     *
+     * @param trouble why the source gives no moments even while its stream runs, or null
+     */
     public record Servers(
             @Nullable Primary primary,
             @Nullable String decoding,
             long replayed,
             long slotBytes,
-            List<String> leftOut) {}
+            List<String> leftOut,
+            @Nullable String trouble) {}
 
     /** With this as its trouble, unless it has another. */
     public SourceStatus orTroubledBy(@Nullable String lesser) {

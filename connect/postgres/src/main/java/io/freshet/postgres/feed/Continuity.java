@@ -226,7 +226,30 @@ final class Continuity {
         return hasLastCommit(seen, log)
                 || (bench.servers().isProven(seen) && origin.vouchesFor(seen.startedAt(), seen.standby(), needed))
                 || (slot != null && slot.confirmed() >= needed)
-                || hasLogPast(seen, needed, log);
+                || hasLogPast(seen, needed, log)
+                || hasWaymark(seen, needed)
+                || remembersLastCommit(seen, needed, log);
+    }
+
+    private boolean hasWaymark(Sighting seen, long needed) throws SQLException {
+        for (Upstream.Witness waymark : bench.waymarks().from(needed)) {
+            if (pastOf(seen, waymark) == Past.KEPT) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** This needs none of the log's files, which a hosted server may not let anyone read. */
+    private boolean remembersLastCommit(Sighting seen, long needed, Standing log) throws SQLException {
+        Mark mark = Mark.of(log);
+        if (mark == null || mark.end() < needed) {
+            return false;
+        }
+        try (Session session = sessions.open(seen.server(), PATIENCE)) {
+            session.requireRun(seen.startedAt());
+            return mark.isRememberedBy(session);
+        }
     }
 
     /** A source that has had no commit since its snapshot, or since DDL, has a digest of the server's log from then. */

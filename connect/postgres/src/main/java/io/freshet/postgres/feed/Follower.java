@@ -138,6 +138,12 @@ final class Follower implements AutoCloseable {
         bench.outbox().restart(log.head());
         Session reading = sessions.openForReplication(server, TIMEOUT);
         bench.slot().release(control);
+        if (!bench.slot().setFailover(control, bench.wantsFailoverSlot())) {
+            LOG.warn(
+                    "Server {} refuses to alter the slot {}",
+                    server,
+                    bench.slot().name());
+        }
         ChangeStream changes = new ChangeStream(
                 reading,
                 bench.slot(),

@@ -84,6 +84,7 @@ public final class PostgresLink implements Connector.Link {
                 new Streaming(),
                 servers,
                 new WalHeartbeat(watching, servers),
+                new Waymarks(source.name(), watching, servers),
                 activity);
         this.checks = new HistoryChecks(servers, host::log);
         this.feeding = Executors.newSingleThreadExecutor(threadFor("feed").factory());
@@ -91,6 +92,7 @@ public final class PostgresLink implements Connector.Link {
         servers.lookouts().forEach(lookout -> start("lookout", lookout::watch));
         start("checks", checks::serve);
         start("spares", () -> new SpareSlots(watching, bench).keep(activity::streamingFrom, host::log));
+        start("waymarks", () -> bench.waymarks().keep(activity::streamingFrom, host::log));
         start("restart", () -> new RestartPoint(watching, servers).keepNear(() -> activity.streaming));
     }
 
@@ -160,7 +162,8 @@ public final class PostgresLink implements Connector.Link {
                         .mapToLong(Slot.State::keptBytes)
                         .max()
                         .orElse(0),
-                bench.activity().leftOut);
+                bench.activity().leftOut,
+                survey.lackOfPrimary());
     }
 
     @Override

@@ -37,6 +37,10 @@ record Sighting(
         return slot != null && slot.reaches(head);
     }
 
+    boolean hasFailoverSlot() {
+        return slot != null && slot.failover();
+    }
+
     /** As a reason names it. */
     @Override
     public String toString() {

@@ -64,6 +64,8 @@ final class SpareSlots {
                 try {
                     if (seen.slot() != null && isOfNoUse(seen, now)) {
                         giveUp(seen);
+                    } else if (!seen.standby() && seen.hasFailoverSlot() && !bench.wantsFailoverSlot()) {
+                        makeOrdinary(seen);
                     } else if (read != null
                             && read.startedAt() != seen.startedAt()
                             && mayTouch(survey, seen, now.head())) {
@@ -111,6 +113,13 @@ final class SpareSlots {
             bench.confirmForSlot();
             slot.drop(session);
             LOG.info("Dropped the slot {} on {}, since its source is stopped", slot.name(), seen.server());
+        }
+    }
+
+    /** Until then a standby that has come to be listed has a copy of the slot, and can't have its own. */
+    private void makeOrdinary(Sighting primary) throws SQLException {
+        try (Session session = sessions.openForReplication(primary.server(), TIMEOUT)) {
+            slot.setFailover(session, false);
         }
     }
 

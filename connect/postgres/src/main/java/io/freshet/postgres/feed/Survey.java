@@ -89,12 +89,25 @@ record Survey(
         if (patient && !silences.isEmpty()) {
             throw Stall.waiting(String.join(", and ", silences));
         }
+        // The promotion may be yet to come, and with it the use of a failover slot.
+        if (lackOfPrimary() != null) {
+            throw Stall.waiting(lackOfPrimary());
+        }
         for (Sighting seen : answering) {
             if (patient && isStranded(seen) && seen.hasSlotFor(log.head())) {
                 throw Stall.waiting(seen + " has yet to follow the new primary");
             }
         }
         return new Choice(past(known, forSnapshot()), "its replication slot is lost");
+    }
+
+    /** Null unless every server answers, and as a standby. */
+    @Nullable
+    String lackOfPrimary() {
+        return silences.isEmpty() && answering.stream().allMatch(Sighting::standby)
+                ? "no listed address leads to a primary: "
+                        + Confidential.mark(source.servers().getFirst()) + " is a standby"
+                : null;
     }
 
     /** The servers that could continue a log from here, standbys first and the furthest first. */

@@ -26,10 +26,19 @@ record Workbench(
         Streaming streaming,
         Servers servers,
         WalHeartbeat hastener,
+        Waymarks waymarks,
         Activity activity) {
     /** Where the committed log stands. */
     Standing log() {
         return host.log();
+    }
+
+    /**
+     * Whether its slot is to be a failover slot. Listed standbys have slots of their own under the same name, and one of those would
+     * stop its server from synchronizing any slot at all.
+     */
+    boolean wantsFailoverSlot() {
+        return source.servers().size() == 1;
     }
 
     /** Only the leader has such files, so no majority's disks fill, and they may take half of its reserve. */

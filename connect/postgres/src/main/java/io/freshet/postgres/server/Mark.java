@@ -4,6 +4,7 @@ import io.freshet.connect.api.Change;
 import io.freshet.connect.api.Cursor;
 import io.freshet.connect.api.Standing;
 import io.freshet.core.codec.Codec;
+import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,14 @@ public record Mark(long start, long end, int xid, long micros) {
     public static long lastDecoded(Standing log) {
         Mark mark = of(log);
         return Math.max(log.lastCommit(), mark == null ? 0 : mark.end);
+    }
+
+    /** Whether a server has this commit's time as that of the last which it replayed, or of its transaction. */
+    public boolean isRememberedBy(Session server) throws SQLException {
+        return server.one("""
+            SELECT %d IN (SELECT (extract(epoch FROM time) - extract(epoch FROM timestamptz '2000-01-01Z')) * 1000000 FROM (VALUES
+              (pg_last_xact_replay_timestamp()),
+              (CASE WHEN current_setting('track_commit_timestamp')::boolean THEN pg_xact_commit_timestamp('%d'::xid) END)) times(time))""".formatted(micros, Integer.toUnsignedLong(xid)), row -> row.getBoolean(1));
     }
 
     public Cursor toCursor() {

@@ -8,7 +8,10 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Optional;
 
-/** A source's logical replication slot, which has the same name on each server that has one. */
+/**
+ * A source's logical replication slot, which has the same name on each server that has one. A standby's copy of a failover slot
+ * counts only once that standby is promoted: until then nobody may use, move or drop it.
+ */
 public record Slot(String name) {
     /**
      * Flushes the primary's log, which a commit does only if its transaction has written. It writes a message and rolls that
@@ -20,14 +23,18 @@ public record Slot(String name) {
     private static final Duration RELEASE_WAIT = Duration.ofSeconds(5);
     private static final Duration RELEASE_POLL = Duration.ofMillis(10);
 
+    /** Version 16 has neither of the columns that this is asked for. */
+    private static final String FLAG = "coalesce((to_jsonb(slots) -> '%s')::boolean, false)";
+
     /**
      * A slot as its server describes it.
      *
      * @param lost whether the server has given up the log or the catalog rows that it needs
      * @param confirmed decoding can't start before this
      * @param keptBytes how much log the server keeps for it
+     * @param failover whether standbys that synchronize slots keep a copy of it
      */
-    public record State(boolean lost, long confirmed, long keptBytes) {
+    public record State(boolean lost, long confirmed, long keptBytes, boolean failover) {
         /** Whether decoding can go on from this position without a gap. */
         public boolean reaches(long position) {
             return !lost && confirmed > 0 && confirmed <= position;
@@ -52,12 +59,27 @@ public record Slot(String name) {
     }
 
     public Optional<State> state(Session session) throws SQLException {
-        return session.all("""
+        return session
+                .all(
+                        """
                 SELECT wal_status = 'lost' OR conflicting, confirmed_flush_lsn - '0/0',
                        CASE WHEN pg_is_in_recovery() THEN greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn())
-                            ELSE pg_current_wal_lsn() END - restart_lsn
-                """ + row(), row -> new State(row.getBoolean(1), row.getLong(2), row.getLong(3))).stream()
+                            ELSE pg_current_wal_lsn() END - restart_lsn,
+                """ + FLAG.formatted("failover") + " " + row(),
+                        row -> new State(row.getBoolean(1), row.getLong(2), row.getLong(3), row.getBoolean(4)))
+                .stream()
                 .findFirst();
+    }
+
+    /**
+     * Makes a primary's slot a failover slot, or an ordinary one, and says whether the server took that. Nobody may be using it.
+     *
+     * @param session opened for replication
+     */
+    public boolean setFailover(Session session, boolean failover) throws SQLException {
+        String differs = " AND NOT pg_is_in_recovery() AND (to_jsonb(slots) -> 'failover')::boolean <> " + failover;
+        return session.all("SELECT " + row() + differs, _ -> true).isEmpty()
+                || session.accepts("ALTER_REPLICATION_SLOT " + name + " (FAILOVER " + failover + ")");
     }
 
     /** Whether the slot was made in another database than the session's, as one that had its name. */
@@ -106,6 +128,7 @@ public record Slot(String name) {
     }
 
     private String row() {
-        return "FROM pg_replication_slots WHERE slot_name = '" + name + "'";
+        return "FROM pg_replication_slots slots WHERE slot_name = '" + name + "' AND NOT (pg_is_in_recovery() AND "
+                + FLAG.formatted("synced") + ")";
     }
 }

@@ -209,7 +209,7 @@ class FailoverModelTest {
                             server.history,
                             server.standby,
                             server.records.size(),
-                            server.hasSlot ? new Slot.State(false, 1, 0) : null,
+                            server.hasSlot ? new Slot.State(false, 1, 0, false) : null,
                             false,
                             false,
                             servers.indexOf(server),

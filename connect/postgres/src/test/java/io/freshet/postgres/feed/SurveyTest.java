@@ -22,8 +22,8 @@ class SurveyTest {
     private static final Standing LOG = new Standing(10, 10, ORIGIN.toOrigin(), null, Map.of(), null, null, null);
 
     private final Sighting standby = new Sighting(server("first"), HISTORY, true, 20, null, false, true, 1, 1, 0);
-    private final Sighting primary =
-            new Sighting(server("second"), HISTORY, false, 20, new Slot.State(false, 1, 0), false, true, 2, 1, 0);
+    private final Sighting primary = new Sighting(
+            server("second"), HISTORY, false, 20, new Slot.State(false, 1, 0, false), false, true, 2, 1, 0);
 
     @Test
     void aPrimaryThatTakesAnySynchronousStandbyGivesWayToOneThoughItHasTheOnlySlot() throws Stall {

@@ -41,11 +41,14 @@ record Progress(
 
     SourceStatus toStatus(SourceStatus.Servers servers, List<String> failures) {
         CopySummary copies = copier == null ? CopySummary.NONE : copier.summary();
+        boolean inVain = state == SourceStatus.State.STREAMING && servers.trouble() != null;
         return new SourceStatus(
-                state,
-                copier == null || activity == null
-                        ? activity
-                        : activity + " is " + copies.percent() + "% done, at " + copies.rows() + " rows",
+                inVain ? SourceStatus.State.WAITING : state,
+                inVain
+                        ? servers.trouble()
+                        : copier == null || activity == null
+                                ? activity
+                                : activity + " is " + copies.percent() + "% done, at " + copies.rows() + " rows",
                 servers.primary(),
                 servers.decoding(),
                 servers.replayed(),

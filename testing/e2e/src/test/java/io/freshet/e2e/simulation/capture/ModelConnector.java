@@ -100,7 +100,8 @@ record ModelConnector(Function<SourceDef, ModelCluster> clusters, Flaw flaw, Sup
                     "model",
                     cluster.replayed,
                     0,
-                    List.of());
+                    List.of(),
+                    null);
         }
 
         @Override

@@ -192,7 +192,7 @@ abstract class NumberedModel implements SimulatedConnector {
 
         @Override
         public SourceStatus.Servers servers() {
-            return new SourceStatus.Servers(null, kind(), 0, 0, List.of());
+            return new SourceStatus.Servers(null, kind(), 0, 0, List.of(), null);
         }
 
         @Override
