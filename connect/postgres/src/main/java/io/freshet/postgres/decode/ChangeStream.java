@@ -45,6 +45,8 @@ public final class ChangeStream implements AutoCloseable {
     private static final Duration PROMPT_READ = Duration.ofNanos(30_000);
     /** A reader that has caught up lets messages gather, or it and the server would pay for a wake-up with each. */
     private static final Duration GATHERING = Duration.ofMillis(3);
+    /** A sender that is behind always has a verdict waiting, and a reader that never paused would halve its speed just then. */
+    private static final Duration GATHERING_FOR_A_VERDICT = Duration.ofMillis(1);
 
     private static final int MOST_SMALL_BYTES = 256;
     private static final int STATUS_BYTES = 34;
@@ -174,7 +176,7 @@ public final class ChangeStream implements AutoCloseable {
             } else {
                 pace.onOther();
                 if (caughtUp) {
-                    outbox.linger(GATHERING);
+                    outbox.linger(GATHERING, GATHERING_FOR_A_VERDICT);
                 }
             }
         }

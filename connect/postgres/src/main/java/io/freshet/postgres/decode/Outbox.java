@@ -211,11 +211,10 @@ public final class Outbox {
         return !awaitsLook && !awaitsAdoption && bytes < MOST_BYTES;
     }
 
-    /** Waits this long, unless a verdict is or comes to be waiting for more to be decoded. */
-    synchronized void linger(Duration pause) throws InterruptedException {
-        if (wanted.stream().allMatch(position -> position <= decoded)) {
-            TimeUnit.NANOSECONDS.timedWait(this, pause.toNanos());
-        }
+    /** Waits for up to the one time, or the other while a verdict is waiting for more to be decoded. */
+    synchronized void linger(Duration atLeisure, Duration inHaste) throws InterruptedException {
+        boolean awaited = wanted.stream().anyMatch(position -> position > decoded);
+        TimeUnit.NANOSECONDS.timedWait(this, (awaited ? inHaste : atLeisure).toNanos());
     }
 
     synchronized long decoded() {
