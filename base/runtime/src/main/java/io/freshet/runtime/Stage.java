@@ -6,6 +6,8 @@ import java.util.function.LongConsumer;
 
 /** The parts of a change's journey from commit to subscriber, each timed as {@code freshet.stage}. */
 public enum Stage {
+    /** From the asking for the sources' holds until they have ended. It is part of the moments that need one. */
+    HOLD,
     /** From the start of an attempt until its moment is logged. */
     MOMENT,
     /** From a step's release until the replicas have delivered its changes. */

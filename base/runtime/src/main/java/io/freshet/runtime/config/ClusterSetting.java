@@ -78,6 +78,7 @@ public final class ClusterSetting<T> {
     public static final ClusterSetting<Duration> VIEWS_RETIRED = time("views.retired_seconds", "s", 30, 0);
     public static final ClusterSetting<Duration> VIEWS_KEPT = time("views.kept_seconds", "s", 300, 0);
     public static final ClusterSetting<Duration> MOMENTS_INTERVAL = time("moments.interval_ms", "ms", 40, 1);
+    public static final ClusterSetting<Long> MOMENTS_HOLD_PERCENT = count("moments.hold_percent", 10, 1, 50);
     public static final ClusterSetting<Long> MOMENTS_STEP_PERCENT = count("moments.step_percent", 85, 20, 100);
     public static final ClusterSetting<Duration> PLACEMENT_PATIENCE = time("placement.patience_ms", "ms", 10_000, 0);
     public static final ClusterSetting<Duration> REPLACE_AFTER = time("replace_after_seconds", "s", 900, 0);

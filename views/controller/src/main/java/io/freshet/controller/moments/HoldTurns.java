@@ -1,20 +1,28 @@
 package io.freshet.controller.moments;
 
 import io.freshet.runtime.Env;
+import io.freshet.runtime.config.ClusterSetting;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * Says when to hold the sources whose commits a hold stops. They take one turn together, whatever their paces, or they
  * would never all be held at once. Attempts go on between turns without a hold.
+ *
+ * <p>The setting {@code moments.hold_percent} is the share of the time that turns may take.
  */
 final class HoldTurns {
-    /** The next turn waits this many times as long as the last took. That is the share of its time that a primary loses. */
-    private static final int REST_FOR_A_HOLD = 40;
-
-    private static final Duration LONGEST_REST = Duration.ofMillis(300);
     /** Longer than a transaction usually takes from its last write to its commit. */
     private static final Duration NOTICE = Duration.ofMillis(10);
+
+    /** Turns begin no more often. */
+    private static final Duration PERIOD = Duration.ofMillis(100);
+
+    /** No turn is needed while the sources have had a moment within this time. */
+    static final long NEEDED_AFTER_MICROS = PERIOD.minus(NOTICE).toNanos() / 1000;
+
+    private static final Duration LONGEST_REST = Duration.ofMillis(300);
 
     private enum Stage {
         RESTING,
@@ -23,13 +31,20 @@ final class HoldTurns {
     }
 
     private final Env env;
+    private final Runnable onRested;
     private final Runnable onDue;
+    private final long percent;
+    private final LongConsumer durations;
     private Stage stage = Stage.RESTING;
     private long restUntilNanos;
 
-    HoldTurns(Env env, Runnable onDue) {
+    /** @param onRested called as soon as the next turn may be requested */
+    HoldTurns(Env env, Runnable onRested, Runnable onDue) {
         this.env = env;
+        this.onRested = onRested;
         this.onDue = onDue;
+        this.percent = env.config().get(ClusterSetting.MOMENTS_HOLD_PERCENT);
+        this.durations = io.freshet.runtime.Stage.HOLD.recorder(env);
         this.restUntilNanos = env.nanoTime();
     }
 
@@ -59,7 +74,11 @@ final class HoldTurns {
 
     /** Ends the turn. One that failed has delayed commits all the same. */
     void taken(Duration took) {
+        durations.accept(took.toNanos());
         stage = Stage.RESTING;
-        restUntilNanos = env.nanoTime() + Math.min(REST_FOR_A_HOLD * took.toNanos(), LONGEST_REST.toNanos());
+        long period = Math.max(took.toNanos() * 100 / percent, PERIOD.toNanos());
+        long rest = Math.clamp(period - took.toNanos(), NOTICE.toNanos(), LONGEST_REST.toNanos()) - NOTICE.toNanos();
+        restUntilNanos = env.nanoTime() + rest;
+        env.schedule(Duration.ofNanos(rest), onRested);
     }
 }

@@ -47,9 +47,6 @@ public final class MomentFinder {
     /** Luck has just failed, and the views over one source wait for the last try. */
     private static final int TRIES_AFTER_A_HOLD = 3;
 
-    /** No commit is stopped while attempts without a hold find a moment of all the sources this often. */
-    private static final long HOLD_AFTER_MICROS = 100_000;
-
     private static final Duration CONFIRM_PATIENCE = Duration.ofMillis(30);
     /** In a patient attempt, how long the prompt sources may take. */
     private static final Duration LENIENT = Duration.ofMillis(50);
@@ -72,6 +69,9 @@ public final class MomentFinder {
     /** The kinds of attempt that are under way: a {@link Kind}, or a silent source. There is one of each at a time. */
     private final Set<Object> running = new HashSet<>();
 
+    /** Those of them that began before a turn was due, will soon end, and read a source that has a hold. Their second readings would end it. */
+    private final Set<Object> inTheWayOfHolds = new HashSet<>();
+
     private final HoldTurns holds;
     private final CausalSources causal;
     private final List<Request> requests = new ArrayList<>();
@@ -93,7 +93,7 @@ public final class MomentFinder {
         this.clock = clock;
         this.tickMicros = clock::tickMicros;
         this.proposer = proposer;
-        this.holds = new HoldTurns(env, this::attempt);
+        this.holds = new HoldTurns(env, this::requestHold, this::attempt);
         this.causal = new CausalSources(env);
         this.delays = Stage.MOMENT.recorder(env);
         probes.forEach(this::add);
@@ -236,11 +236,7 @@ public final class MomentFinder {
         if (!pacing.isDue()) {
             return;
         }
-        long now = tickMicros.getAsLong();
-        boolean idle = now - movedAtMicros > IDLE_INTERVAL_MICROS
-                && requests.isEmpty()
-                && sources.stream().allMatch(source -> sinceLogged(source.name()) < IDLE_INTERVAL_MICROS);
-        if (!idle) {
+        if (!isIdle()) {
             attempt();
             return;
         }
@@ -340,12 +336,31 @@ public final class MomentFinder {
         List<Source> stoppable = heard.stream()
                 .filter(source -> source.probe().holdStopsCommits())
                 .toList();
-        if (!stoppable.isEmpty() && heard.size() > 1) {
-            Moment latest = log.latest(heard.stream().map(Source::name).toList());
-            if (latest == null || tickMicros.getAsLong() - latest.tickMicros() >= HOLD_AFTER_MICROS) {
-                holds.request(stoppable);
-            }
+        if (closed || stoppable.isEmpty() || isIdle()) {
+            return;
         }
+        Stream<List<String>> sets = circles.size() < 2 || !requests.isEmpty()
+                ? Stream.of(heard.stream().map(Source::name).toList())
+                : circles.stream()
+                        .map(circle -> heard.stream()
+                                .map(Source::name)
+                                .filter(circle::contains)
+                                .toList());
+        if (sets.anyMatch(this::needsHold)) {
+            holds.request(stoppable);
+        }
+    }
+
+    private boolean needsHold(List<String> names) {
+        Moment latest = log.latest(names);
+        return names.size() > 1
+                && (latest == null || tickMicros.getAsLong() - latest.tickMicros() >= HoldTurns.NEEDED_AFTER_MICROS);
+    }
+
+    private boolean isIdle() {
+        return tickMicros.getAsLong() - movedAtMicros > IDLE_INTERVAL_MICROS
+                && requests.isEmpty()
+                && sources.stream().allMatch(source -> sinceLogged(source.name()) < IDLE_INTERVAL_MICROS);
     }
 
     /** A hold that stops commits first waits for those in progress, so such a source is not prompt in its turn. */
@@ -362,14 +377,23 @@ public final class MomentFinder {
     }
 
     private void start(Object kind, List<Wave> waves, Duration confirmPatience, boolean widest) {
-        if (running.add(kind)) {
-            start(
-                    kind,
-                    waves,
-                    confirmPatience,
-                    holds.wasRecent() ? TRIES_AFTER_A_HOLD : TRIES * pacing.ticksAMoment(),
-                    widest && holds.isDue());
+        if ((widest && holds.isDue() && !inTheWayOfHolds.isEmpty()) || !running.add(kind)) {
+            return;
         }
+        if (!holds.isDue()
+                && kind instanceof Kind own
+                && own.pace() != Pace.SLOW
+                && waves.stream()
+                        .flatMap(wave -> wave.sources().stream())
+                        .anyMatch(source -> source.probe().holdStopsCommits())) {
+            inTheWayOfHolds.add(kind);
+        }
+        start(
+                kind,
+                waves,
+                confirmPatience,
+                holds.wasRecent() ? TRIES_AFTER_A_HOLD : TRIES * pacing.ticksAMoment(),
+                widest && holds.isDue());
     }
 
     private void start(Object kind, List<Wave> waves, Duration confirmPatience, int tries, boolean stopsCommits) {
@@ -408,6 +432,10 @@ public final class MomentFinder {
                     holds.taken(Duration.ofNanos(1000 * (tickMicros.getAsLong() - startedAt)));
                 }
                 running.remove(kind);
+                boolean earlier = inTheWayOfHolds.remove(kind);
+                if (earlier && holds.isDue() && inTheWayOfHolds.isEmpty()) {
+                    env.execute(MomentFinder.this::attempt);
+                }
             }
         };
         new Attempt(env, waves, confirmPatience, !stopsCommits, listener).start();
