@@ -379,7 +379,28 @@ public record ClusterConfig(
     public List<String> sourceVoters(String source) {
         return isBuiltIn(source)
                 ? namesWhere(node -> node.role() == Role.SOURCE && source.equals(node.source()))
-                : names(Role.CAPTURE);
+                : captureNodes(source);
+    }
+
+    /** How many groups of capture nodes the followed sources are spread over. It never changes. */
+    public int captureGroups() {
+        return captureShards().size();
+    }
+
+    /** Readers know a source only by its name, so that decides. Names that end in consecutive digits take the groups in turn. */
+    private List<String> captureNodes(String source) {
+        List<Integer> shards = captureShards();
+        int shard = shards.isEmpty() ? 0 : shards.get(Math.floorMod(source.hashCode(), shards.size()));
+        return namesWhere(node -> node.role() == Role.CAPTURE && node.shard() == shard);
+    }
+
+    private List<Integer> captureShards() {
+        return nodes.stream()
+                .filter(node -> node.role() == Role.CAPTURE)
+                .map(NodeSpec::shard)
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     /** The names of a source's replicas. */
@@ -387,8 +408,8 @@ public record ClusterConfig(
         if (isBuiltIn(source)) {
             return namesWhere(node -> node.role() == Role.REPLICA && source.equals(node.source()));
         }
-        List<String> hosts = new ArrayList<>(names(Role.CAPTURE));
-        Collections.rotate(hosts, source.hashCode());
+        List<String> hosts = new ArrayList<>(captureNodes(source));
+        Collections.rotate(hosts, Math.floorDiv(source.hashCode(), Math.max(1, captureGroups())));
         return hosts.stream().limit(CAPTURED_REPLICAS).toList();
     }
 

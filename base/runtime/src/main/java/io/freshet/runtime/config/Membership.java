@@ -92,6 +92,11 @@ public record Membership(
             NodeSpec old = next.get(node.name());
             require(node.role() != Role.TOOL, node.name() + " needs a role");
             require(old == null || old.group().equals(node.group()), node.name() + " is a member with another role");
+            require(
+                    old != null
+                            || node.role() != Role.CAPTURE
+                            || nodes.stream().noneMatch(member -> member.role() == Role.CAPTURE),
+                    "a cluster keeps the capture groups that it was made with, so " + node.name() + " can't join");
             next.put(node.name(), node.withStanding(old == null ? epoch + 1 : old.joined(), false));
         }
         change.drain()

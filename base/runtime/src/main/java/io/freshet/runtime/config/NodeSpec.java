@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * One node of the cluster file.
  *
  * @param source the source of a source voter or a replica, and otherwise null
- * @param shard the shard of a store node, counted from 1, and otherwise 0
+ * @param shard the shard of a store node, counted from 1, or the group of a capture node that is not in the first, and otherwise 0
  * @param port where other nodes reach it
  * @param sqlPort where a gateway serves SQL, and otherwise 0
  * @param httpPort where a gateway serves HTTP, and otherwise 0
@@ -46,7 +46,10 @@ public record NodeSpec(
                 (source != null) == (role == Role.SOURCE || role == Role.REPLICA),
                 name,
                 "must name a source if, and only if, it is a source voter or a replica");
-        require((shard > 0) == (role == Role.STORE), name, "must name a shard if, and only if, it is a store");
+        require(
+                role == Role.CAPTURE ? shard >= 0 : (shard > 0) == (role == Role.STORE),
+                name,
+                "must name a shard if, and only if, it is a store");
         machine = machine == null ? host : machine;
         zone = zone == null ? "" : zone;
     }
@@ -86,6 +89,13 @@ public record NodeSpec(
     /** The {@code number}th capture node, such as {@code capture-1}. */
     public static NodeSpec capture(int number, String host, int port) {
         return new NodeSpec("capture-" + number, Role.CAPTURE, null, 0, host, port, 0, 0);
+    }
+
+    /** The same in a group, counted from 1. Those of later groups have names such as {@code capture-2-1}. */
+    public static NodeSpec capture(int group, int number, String host, int port) {
+        return group == 1
+                ? capture(number, host, port)
+                : new NodeSpec("capture-" + group + "-" + number, Role.CAPTURE, null, group, host, port, 0, 0);
     }
 
     /** The {@code number}th worker, such as {@code worker-1}. */

@@ -72,8 +72,8 @@ public record ShardMap(
     /** The shards that these nodes make up, in order. */
     public static List<Integer> shardsOf(List<NodeSpec> nodes) {
         return nodes.stream()
+                .filter(node -> node.role() == Role.STORE)
                 .map(NodeSpec::shard)
-                .filter(shard -> shard > 0)
                 .distinct()
                 .sorted()
                 .toList();

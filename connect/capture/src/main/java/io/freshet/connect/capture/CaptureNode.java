@@ -26,7 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One of the three nodes that host every followed source in the catalog. With no such source it does nothing.
+ * One of the three nodes of a group, which hosts its share of the followed sources in the catalog. With no such source it does nothing.
  *
  * <p>The setting {@code postgres.data_bytes} is a quota on the size of all their rows. By default there is none.
  */
@@ -127,13 +127,18 @@ public final class CaptureNode implements Node {
             HostedSource known = hosted.get(source.id());
             if (known != null) {
                 known.redefine(source);
-            } else if ((!source.held() || DeclaredTables.areAmong(catalog, List.of(source.name())))
+            } else if (isOfOwnGroup(source)
+                    && (!source.held() || DeclaredTables.areAmong(catalog, List.of(source.name())))
                     && leaving == 0
                     && hasRoomToOpen(source)) {
                 hosted.put(source.id(), new HostedSource(new SharedMemory(), source, this::follow));
                 env.offload(() -> connectors.of(source).rehearse(source), () -> {});
             }
         }
+    }
+
+    private boolean isOfOwnGroup(SourceDef source) {
+        return env.config().sourceVoters(source.name()).contains(env.self().name());
     }
 
     private Feeder follow(Env loop, SourceDef source, Intake intake) {
@@ -189,7 +194,7 @@ public final class CaptureNode implements Node {
         }
         return bytes <= maxRowBytes
                 ? null
-                : "the capture nodes have no room: the rows of all followed sources may take " + (maxRowBytes >> 20)
+                : "the capture nodes have no room: the rows of all their sources may take " + (maxRowBytes >> 20)
                         + " MB. Raise postgres.data_bytes, or publish less";
     }
 

@@ -69,7 +69,8 @@ public final class KafkaLink implements Connector.Link {
                 brokers,
                 head,
                 0,
-                List.of());
+                List.of(),
+                null);
     }
 
     @Override

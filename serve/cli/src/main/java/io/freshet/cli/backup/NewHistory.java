@@ -91,7 +91,7 @@ public final class NewHistory {
 
     /** Writes the cluster's file in a new folder, and fills the cluster once its machines' agents have started it. Its gateways join last. */
     public LocalCluster start(Path dir, Blueprint layout, Consumer<String> progress) throws IOException {
-        List<NodeSpec> nodes = Placer.found(layout, List.of()).stream()
+        List<NodeSpec> nodes = Placer.found(layout, List.of(), layout().captureGroups()).stream()
                 .filter(node -> node.role() != Role.GATEWAY)
                 .toList();
         build(dir, configOf(nodes).withLayout(layout).withLayoutApplied(), config -> {

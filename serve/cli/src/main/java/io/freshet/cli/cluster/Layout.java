@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param port the first gateway's SQL port, and the first of the cluster's ports
  */
-public record Layout(List<String> sources, int shards, int workers, int gateways, int port) {
+public record Layout(List<String> sources, int shards, int workers, int gateways, int port, int captureGroups) {
     public static final int DEFAULT_PORT = 6543;
     public static final int USUAL_GATEWAYS = 2;
 
@@ -24,6 +24,7 @@ public record Layout(List<String> sources, int shards, int workers, int gateways
 
     private static final String LOOPBACK = "127.0.0.1";
 
+    private static final int MOST_CAPTURE_GROUPS = 64;
     private static final int VOTERS = 3;
     private static final int REPLICAS = 2;
 
@@ -31,9 +32,20 @@ public record Layout(List<String> sources, int shards, int workers, int gateways
         requireSourceNames(sources);
         require(workers >= 1, "a cluster needs at least one worker");
         sources = sources.stream().sorted().toList();
-        long ports = portCount(sources.size(), shards, workers, gateways);
+        requireCaptureGroups(captureGroups);
+        long ports = portCount(sources.size(), shards + captureGroups, workers, gateways);
         require(ports <= MAX_PORTS, "that many nodes need " + ports + " ports, and a local cluster has " + MAX_PORTS);
         require(port >= 1 && port + ports <= 65536, "the port must be from 1 to " + (65536 - ports));
+    }
+
+    public Layout(List<String> sources, int shards, int workers, int gateways, int port) {
+        this(sources, shards, workers, gateways, port, 1);
+    }
+
+    public static void requireCaptureGroups(int count) {
+        require(
+                count >= 1 && count <= MOST_CAPTURE_GROUPS,
+                "--capture-groups must be from 1 to " + MOST_CAPTURE_GROUPS);
     }
 
     /** The value of {@code --sources}, in which an empty name stands for none. */
@@ -69,7 +81,8 @@ public record Layout(List<String> sources, int shards, int workers, int gateways
                 config.shardMap().to().size(),
                 config.names(Role.WORKER).size(),
                 gateways.size(),
-                config.node(gateways.getFirst()).sqlPort());
+                config.node(gateways.getFirst()).sqlPort(),
+                Math.max(1, config.captureGroups()));
     }
 
     /** This layout with the choices that aren't null. */
@@ -79,11 +92,16 @@ public record Layout(List<String> sources, int shards, int workers, int gateways
                 shards,
                 newWorkers == null ? workers : newWorkers,
                 gateways,
-                newPort == null ? port : newPort);
+                newPort == null ? port : newPort,
+                captureGroups);
     }
 
     public Layout withGateways(int count) {
-        return new Layout(sources, shards, workers, count, port);
+        return new Layout(sources, shards, workers, count, port, captureGroups);
+    }
+
+    public Layout withCaptureGroups(@Nullable Integer count) {
+        return new Layout(sources, shards, workers, gateways, port, count == null ? captureGroups : count);
     }
 
     /** The gateways' SQL and HTTP ports come first, so that the second gateway's are at P+2 and P+3. */
@@ -112,8 +130,10 @@ public record Layout(List<String> sources, int shards, int workers, int gateways
         for (int n = 1; n <= gateways; n++) {
             nodes.add(NodeSpec.gateway(n, LOOPBACK, first + nodes.size(), port + 2 * n - 2, port + 2 * n - 1));
         }
-        for (int n = 1; n <= VOTERS; n++) {
-            nodes.add(NodeSpec.capture(n, LOOPBACK, first + nodes.size()));
+        for (int group = 1; group <= captureGroups; group++) {
+            for (int n = 1; n <= VOTERS; n++) {
+                nodes.add(NodeSpec.capture(group, n, LOOPBACK, first + nodes.size()));
+            }
         }
         return nodes;
     }
@@ -122,10 +142,10 @@ public record Layout(List<String> sources, int shards, int workers, int gateways
     @Override
     public String toString() {
         return "--sources " + (sources.isEmpty() ? "''" : String.join(",", sources)) + " --workers " + workers
-                + " --port " + port;
+                + " --port " + port + (captureGroups == 1 ? "" : " --capture-groups " + captureGroups);
     }
 
-    private static long portCount(int sources, int shards, long workers, int gateways) {
-        return (long) sources * (VOTERS + REPLICAS) + VOTERS * (2L + shards) + workers + 3L * gateways;
+    private static long portCount(int sources, int shardsAndCaptureGroups, long workers, int gateways) {
+        return (long) sources * (VOTERS + REPLICAS) + VOTERS * (1L + shardsAndCaptureGroups) + workers + 3L * gateways;
     }
 }

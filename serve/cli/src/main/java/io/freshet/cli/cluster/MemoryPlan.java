@@ -75,7 +75,10 @@ final class MemoryPlan {
             case SOURCE, REPLICA -> new Claim(200, 3);
             case STORE -> new Claim(450, 3);
             case GATEWAY -> new Claim(1200, 5);
-            case CAPTURE -> config.sources().isEmpty() ? new Claim(1000, 15) : new Claim(MIN_HEAP_MB, 2);
+            case CAPTURE ->
+                config.sources().isEmpty()
+                        ? new Claim(1000.0 / config.captureGroups(), 15.0 / config.captureGroups())
+                        : new Claim(MIN_HEAP_MB, 2);
             case WORKER -> {
                 // Where a machine has only some of the nodes, its few workers can't be given half of it.
                 double part = config.runsInOneFolder() ? 1 : Math.min(1, (double) workers / WORKERS_OF_A_WHOLE_CLAIM);

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
  */
 record CoreSplit(List<Integer> servers, List<Integer> rest) {
     private static final int LEAST_CORES = 16;
+    private static final int TRIES = 5;
     private static final String ALLOWED = "Cpus_allowed_list:";
 
     /** None if the halves would be too small to take each other's bursts. */
@@ -60,19 +61,17 @@ record CoreSplit(List<Integer> servers, List<Integer> rest) {
 
     private static void moveTo(List<Integer> cores) {
         String list = cores.stream().map(String::valueOf).collect(Collectors.joining(","));
+        // It fails if a thread ends while it goes through them.
+        CommandException.require(
+                IntStream.range(0, TRIES).anyMatch(_ -> taskset(list)), "taskset could not move the benchmark to cores " + list);
+    }
+
+    private static boolean taskset(String list) {
         try {
-            Process taskset = new ProcessBuilder(
-                            "taskset",
-                            "--all-tasks",
-                            "--pid",
-                            "--cpu-list",
-                            list,
-                            Long.toString(ProcessHandle.current().pid()))
+            return new ProcessBuilder("taskset", "--all-tasks", "--pid", "--cpu-list", list, Long.toString(ProcessHandle.current().pid()))
                     .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                     .redirectError(ProcessBuilder.Redirect.INHERIT)
-                    .start();
-            CommandException.require(
-                    taskset.onExit().join().exitValue() == 0, "taskset could not move the benchmark to cores " + list);
+                    .start().onExit().join().exitValue() == 0;
         } catch (IOException e) {
             throw new CommandException("--postgres needs taskset, from util-linux: " + e.getMessage());
         }

@@ -48,6 +48,13 @@ final class InitCommand extends ClusterCommand {
             description = "On each machine, SQL is on P, HTTP on P+1, and nodes from P+10.")
     private int port = Layout.DEFAULT_PORT;
 
+    @Option(
+            names = "--capture-groups",
+            paramLabel = "N",
+            description =
+                    "Spread the followed sources over N groups of three capture nodes. It can't be changed later.")
+    private int captureGroups = 1;
+
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A cluster setting, such as standbys=0.")
     private Map<String, String> settings = new LinkedHashMap<>();
 
@@ -60,6 +67,7 @@ final class InitCommand extends ClusterCommand {
         require(!Files.exists(dir.resolve(ClusterConfig.FILE_NAME)), dir + " holds a cluster already");
         sources = Layout.named(sources);
         Layout.requireSourceNames(sources);
+        Layout.requireCaptureGroups(captureGroups);
         List<Blueprint.Pool> pools = machines.pools();
         require(!pools.isEmpty(), "init needs --machines");
         List<Host> hosts = Host.of(pools);
@@ -68,7 +76,7 @@ final class InitCommand extends ClusterCommand {
         int gateways = Math.max(Layout.USUAL_GATEWAYS, hosts.size() / MACHINES_PER_GATEWAY);
         Blueprint layout = size.over(new Blueprint(
                 pools, sources, Math.clamp(machines.zoneCount(), 2, 3), gateways, workers, gateways, port));
-        ClusterConfig config = Logins.withNewPassword(ClusterConfig.of(Placer.found(layout, List.of())))
+        ClusterConfig config = Logins.withNewPassword(ClusterConfig.of(Placer.found(layout, List.of(), captureGroups)))
                 .withLayout(layout)
                 .foundedNow()
                 .withAllowFaults(allowFaults);

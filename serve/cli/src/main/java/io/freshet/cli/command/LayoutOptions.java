@@ -23,11 +23,19 @@ final class LayoutOptions {
     @Nullable
     Integer port;
 
+    @Option(
+            names = "--capture-groups",
+            paramLabel = "N",
+            description =
+                    "Spread the followed sources over N groups of three capture nodes. It can't be changed later.")
+    @Nullable
+    Integer captureGroups;
+
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A cluster setting, such as standbys=0.")
     Map<String, String> settings = new LinkedHashMap<>();
 
     Layout layout(@Nullable List<String> sources) {
-        return Layout.suiting(Machine.current(), sources, workers, port);
+        return Layout.suiting(Machine.current(), sources, workers, port).withCaptureGroups(captureGroups);
     }
 
     /** A new cluster's file, with a secret and a password of its own. */

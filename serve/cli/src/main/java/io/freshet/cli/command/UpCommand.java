@@ -71,7 +71,9 @@ final class UpCommand extends ClusterCommand {
         LocalCluster cluster = clusterOfThisRelease();
         Layout layout = Layout.of(cluster.config());
         CommandException.require(
-                layout.choosing(sources, options.workers, options.port).equals(layout),
+                layout.choosing(sources, options.workers, options.port)
+                        .withCaptureGroups(options.captureGroups)
+                        .equals(layout),
                 dir + " holds a cluster made with " + layout + ": leave those options out, or use another folder");
         boolean faults = allowFaults || (cluster.isRunning() && cluster.config().allowFaults());
         ClusterConfig planned =

@@ -72,12 +72,18 @@ public final class Placer {
 
     /** The nodes of a new cluster: those that are listed already, and as many more as the layout asks for. */
     public static List<NodeSpec> found(Blueprint layout, List<NodeSpec> listed) {
+        return found(layout, listed, 1);
+    }
+
+    /** The same, with at least so many groups of capture nodes. */
+    public static List<NodeSpec> found(Blueprint layout, List<NodeSpec> listed, int captureGroups) {
         Placer placer = new Placer(layout, listed);
         for (String source : layout.sources()) {
             placer.addVoters(number -> NodeSpec.sourceVoter(source, number, NOWHERE, 1));
         }
         placer.addVoters(number -> NodeSpec.controller(number, NOWHERE, 1));
-        placer.addVoters(number -> NodeSpec.capture(number, NOWHERE, 1));
+        IntStream.rangeClosed(1, captureGroups)
+                .forEach(group -> placer.addVoters(number -> NodeSpec.capture(group, number, NOWHERE, 1)));
 
         ShardMap.shardsOf(listed).forEach(placer::addShard);
         placer.resize(Replicas.EVEN);
@@ -146,7 +152,7 @@ public final class Placer {
         List<Integer> shards = ShardMap.shardsOf(members);
         for (int shard : shards) {
             List<NodeSpec> voters = members.stream()
-                    .filter(node -> node.shard() == shard && !node.draining())
+                    .filter(node -> node.role() == Role.STORE && node.shard() == shard && !node.draining())
                     .toList();
             if (!voters.isEmpty() && kept < layout.shards() && voters.stream().allMatch(this::mayStay)) {
                 kept++;

@@ -221,10 +221,13 @@ public final class Admin implements AutoCloseable {
         return all.stream().filter(each -> !some.contains(each)).toList();
     }
 
-    /** Orders a voter to stop waiting to hear from a lost one. A capture node is a voter of every PostgreSQL source. */
+    /** Orders a voter to stop waiting to hear from a lost one. A capture node is a voter of each of its group's sources. */
     public void goOn(String voter, GoOnWithout order) {
         if (config().node(voter).role() == Role.CAPTURE) {
             for (SourceDef source : controller().refreshCatalog().join().followed()) {
+                if (!config().sourceVoters(source.name()).contains(voter)) {
+                    continue;
+                }
                 call(
                         ForwardingEnv.withInstances(env, _ -> CaptureProtocol.instanceOf(source)),
                         voter,

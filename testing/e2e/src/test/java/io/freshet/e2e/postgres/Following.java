@@ -236,7 +236,7 @@ final class Following implements AutoCloseable {
 
     /** The capture node that decodes this source. */
     String leader() {
-        return lastElected(follower.get(), "capture-./" + name + "-voter");
+        return lastElected(follower.get(), "capture-[0-9-]+/" + name + "-voter");
     }
 
     /** The node on whose thread of this name an election was last won, by the logs. */

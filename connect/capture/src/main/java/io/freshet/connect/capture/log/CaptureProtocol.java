@@ -10,7 +10,6 @@ import io.freshet.core.codec.Tag;
 import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.ForwardingEnv;
-import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.Protocol;
 import io.freshet.source.BigTransaction;
 import io.freshet.source.SourceProbe;
@@ -33,7 +32,7 @@ public final class CaptureProtocol {
     static LeaderLink<Request, Reply> connect(Env env, SourceDef source, LeaderLink.Listener<Reply> listener) {
         return new LeaderLink<>(
                 ForwardingEnv.withInstances(env, _ -> instanceOf(source)),
-                env.config().names(Role.CAPTURE),
+                env.config().sourceVoters(source.name()),
                 PROTOCOL,
                 listener);
     }
