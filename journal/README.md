@@ -50,6 +50,8 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [One interface for sources](one-interface-for-sources.md)
 - [The speed of a first copy](first-copy.md)
 - [The speed of PostgreSQL sources](postgres-speed.md)
+- [PostgreSQL sources at 40,000 commits a second](postgres-at-full-load.md)
+- [A failover behind one name](postgres-failover-slots.md)
 - [Sinks keep their state in their targets](sinks.md)
 - [Following the server that a name means now](postgres-names.md)
 - [A machine that is restored with its memory](postgres-restored-memory.md)

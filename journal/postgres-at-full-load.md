@@ -5,3 +5,77 @@
 `bench --postgres --hold` had a p99 of 1.5 and 2.4 s in two runs of `1f468dc9`, and 0.47 s in a third that made only 32,000 commits a second. The nodes took under 8 cores.
 Which of the standby's replay, its sender, the hold and capture has the time? That needs the servers' wait events and each thread's time in the run queue during a full-size run,
 and so one quiet machine of 32 cores on which profiles can be taken.
+
+## Where the time goes
+
+`scripts/postgres-lag --hold --drain --warm-up 7 --seconds 20`, on virtual machines of 32 AMD EPYC cores, half of them for the six servers. It reads the primary's flushed position every 5 ms and the standby's
+every 20 ms, and gives each standby a second reader, `pg_recvlogical` into `/dev/null`. That reader is the limit: no consumer gets a change sooner. This is the busiest source in the one run of the old code
+that had the machine to itself and made the rate, at 41,092 commits a second.
+
+| ms since the primary's flush | median | 90% | 99% | worst |
+| --- | --- | --- | --- | --- |
+| the standby has received it | 0 | 7 | 27 | 80 |
+| and replayed it | 2 | 11 | 41 | 80 |
+| **the limit:** sent to the reader that only drains | 14 | 64 | 252 | 332 |
+| **sent to Freshet** | **225** | **472** | **616** | **647** |
+| a moment, from its readings until it is logged | 50 | | 621 | 717 |
+| a step's gate, computing, applying, delivery | 1, 11, 5, 2 | | 14, 101, 25, 38 | |
+| commit to subscriber | 319 | | 864 | 1,367 |
+
+A moment takes hardly longer than the sender, so capture adds little. A hold took 29 ms at the median and 50 at worst, in a later run that timed it.
+
+| cores, running + waiting for one | |
+| --- | --- |
+| the primaries' 768 sessions | 10.3 + 52.6. Of the active ones, 71% wait for `WALWrite`, and 3 to 9% for the hold. |
+| WAL senders, six of them logical | 2.2 + 3.2. The busiest source's wait for log only a tenth of their time. |
+| replay and WAL receivers | 0.5 + 1.9 |
+| capture; controller; workers; stores; gateways | 1.6 + 1.6; 0.5 + 0.4; 2.6 + 2.4; 1.4 + 1.3; 2.5 + 3.3 |
+| the driver | 3.7 + 5.9. Its loops were 110 to 290 ms late at p99, which counts as staleness, and makes every such run void. |
+
+So the last commits are last because one process, the sender, has more work than the share of a core that it gets beside hundreds of sessions. Why was Freshet's so much slower than the other?
+
+## The reader woke for every message
+
+The reader pauses for 3 ms when it has caught up, but did not while a verdict was waiting. A sender that is behind always has a verdict waiting. So just then each of its messages had to wake the
+reader and travel alone, which made it slower still. That is why one run was fine and the next, with a few more commits, was seconds behind.
+
+| One sender decodes 100,000 one-row transactions; the reader pauses after each read for | the sender's µs a transaction, in two rounds on a busy machine |
+| --- | --- |
+| nothing | 20.1, 24.9 |
+| 0.5 ms | 18.4, 9.7 |
+| **1 ms** | 10.2, 9.6 |
+| 3 ms | 17.3, 9.2 |
+| 10 ms | 9.0 |
+| 1 ms, with `TCP_QUICKACK` off | 9.3, 9.5 |
+
+It now pauses for 1 ms while a verdict waits. Three alternating pairs of runs, with this and the new pace of holds:
+
+| | commits a second | sent to Freshet: median, p99 | to the drain | freshness: median, p99, worst | the host took |
+| --- | --- | --- | --- | --- | --- |
+| before | 21,073 | 10, 76 | 10, 60 | 168, 474, 772 | 25% |
+| after | 17,194 | 12, 58 | 12, 56 | 180, 419, 663 | more |
+| before | 33,000 | 54, 663 | 13, 300 | 198, 822, 1,242 | 3% at the end |
+| after | 35,746 | 21, 276 | 16, 181 | 149, 424, 789 | nothing |
+| before | 41,092 | 225, 616 | 14, 252 | 319, 864, 1,367 | nothing |
+| after | 37,006 | 15, 208 | 19, 214 | 116, 331, 484 | nothing |
+
+The gain is the reader's: holds took about 29 ms, so their pace stayed near the old one. Freshet is now within 100 ms of the drain. **The target of 250 ms at p99 is missed**, and the drain alone has 180 to 250.
+The second reader costs the standbys' cores 0.9, and one run of the old code without it had a p99 of 265 ms at 39,590 commits a second, with its sender just short of its limit.
+No run after the change reached 40,000 commits a second, and three runs can't say whether that is chance.
+
+## Wrong guesses
+
+- That the hold was the cause. It sets the median, and not the seconds.
+- That a borrowed machine would show it. Its host took 12 to 22% of the cores, so the servers made 24,000 to 28,000 commits a second, and no sender came near its limit. It did show that the hold's sequence stays
+  armed throughout under such load, since some session always waits over 10 ms for a core between its write and its commit. That costs the primaries about 13%, and is not mended.
+
+## The pace of holds
+
+A view over 16 busy servers gets no moment by luck, so it advanced only with each hold: after a rest of 40 times the last, up to 300 ms, and then at the next tick. Holds now begin 100 ms apart, or further if they would take
+over a tenth of the time (`moments.hold_percent`), and no longer wait for a tick. That made it likelier that an earlier attempt's second reading ends the hold, so a turn now waits for such attempts.
+Skipping the lucky tries while they keep failing was not built: between holds there are only three to a tick.
+
+## Groups of capture nodes
+
+Each source always had a replicated group of its own, but all on three nodes. `--capture-groups` makes more threes. Readers know a source only by its name, so the name's hash chooses the group, and the number of
+groups is fixed when the cluster is made. To add groups later would need a placement in the membership, ordered with `CREATE SOURCE` in the catalog. That was not built.

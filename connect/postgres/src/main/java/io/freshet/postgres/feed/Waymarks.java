@@ -21,14 +21,17 @@ import org.slf4j.LoggerFactory;
  */
 final class Waymarks {
     private static final Logger LOG = LoggerFactory.getLogger(Waymarks.class);
-    private static final Duration PERIOD = Duration.ofSeconds(1);
-    private static final int PERIODS_AFTER_A_REFUSAL = 30;
+    private static final Duration PERIOD = Duration.ofMillis(50);
+    private static final Duration USUAL_REST = Duration.ofSeconds(1);
+    private static final Duration REST_AFTER_A_REFUSAL = Duration.ofSeconds(30);
 
-    /** A standby that lags lacks the latest, and a file that was switched says nothing at its end. */
+    /** A standby that lags lacks the latest. */
     private static final int KEPT = 4;
 
     /** No log file is smaller, so positions within one such stretch are recycled together. */
     private static final long STRETCH_BYTES = 1 << 20;
+
+    private static final long USUAL_FILE_BYTES = 16 << 20;
 
     private final String source;
     private final Servers servers;
@@ -54,18 +57,20 @@ final class Waymarks {
      * @param streaming gives the server that changes are coming from, or null while they are not
      */
     void keep(Supplier<@Nullable ServerUrl> streaming, Supplier<Standing> log) throws InterruptedException {
-        for (long lastDecoded = 0; ; Thread.sleep(PERIOD)) {
+        for (long takenAt = System.nanoTime(); ; Thread.sleep(PERIOD)) {
             // In this order, since whichever server is streaming has all that the log had taken.
             Standing now = log.get();
             Sighting read = Optional.ofNullable(streaming.get())
-                    .flatMap(servers.within(PERIOD)::from)
+                    .flatMap(servers.within(USUAL_REST)::from)
                     .filter(servers::isProven)
                     .orElse(null);
-            boolean quiet = Mark.lastDecoded(now) == lastDecoded;
-            lastDecoded = Mark.lastDecoded(now);
-            long known =
-                    Math.max(lastDecoded, marks.isEmpty() ? 0 : marks.getFirst().position());
-            if (read != null && quiet && (now.head() - 1) / STRETCH_BYTES > (known - 1) / STRETCH_BYTES) {
+            long known = Math.max(
+                    Mark.lastDecoded(now),
+                    marks.isEmpty() ? 0 : marks.getFirst().position());
+            long enough = System.nanoTime() - takenAt < USUAL_REST.toNanos() ? USUAL_FILE_BYTES : STRETCH_BYTES;
+            // A file that was switched ends in blanks.
+            if (read != null && (now.head() / enough > known / enough) && now.head() % STRETCH_BYTES != 0) {
+                takenAt = System.nanoTime();
                 take(read, now.head());
             }
         }
@@ -74,11 +79,7 @@ final class Waymarks {
     private void take(Sighting read, long head) throws InterruptedException {
         try {
             Long digest = logs.digestBefore(read, head);
-            if (digest != null
-                    && servers.ask(PERIOD)
-                            .from(read.server())
-                            .filter(later -> later.watch() == read.watch())
-                            .isPresent()) {
+            if (digest != null) {
                 Upstream.Witness mark = new Upstream.Witness(read.history().numberAt(head - 1), head, digest);
                 LOG.info("Source {} has been quiet up to position {}", source, head);
                 marks = Stream.concat(Stream.of(mark), marks.stream())
@@ -86,7 +87,7 @@ final class Waymarks {
                         .toList();
             }
         } catch (SQLException e) {
-            Thread.sleep(PERIOD.multipliedBy(PERIODS_AFTER_A_REFUSAL));
+            Thread.sleep(Sessions.isOutage(e) ? USUAL_REST : REST_AFTER_A_REFUSAL);
         }
     }
 }

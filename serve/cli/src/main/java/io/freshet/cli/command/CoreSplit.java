@@ -63,15 +63,26 @@ record CoreSplit(List<Integer> servers, List<Integer> rest) {
         String list = cores.stream().map(String::valueOf).collect(Collectors.joining(","));
         // It fails if a thread ends while it goes through them.
         CommandException.require(
-                IntStream.range(0, TRIES).anyMatch(_ -> taskset(list)), "taskset could not move the benchmark to cores " + list);
+                IntStream.range(0, TRIES).anyMatch(_ -> taskset(list)),
+                "taskset could not move the benchmark to cores " + list);
     }
 
     private static boolean taskset(String list) {
         try {
-            return new ProcessBuilder("taskset", "--all-tasks", "--pid", "--cpu-list", list, Long.toString(ProcessHandle.current().pid()))
-                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                    .redirectError(ProcessBuilder.Redirect.INHERIT)
-                    .start().onExit().join().exitValue() == 0;
+            return new ProcessBuilder(
+                                    "taskset",
+                                    "--all-tasks",
+                                    "--pid",
+                                    "--cpu-list",
+                                    list,
+                                    Long.toString(ProcessHandle.current().pid()))
+                            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                            .redirectError(ProcessBuilder.Redirect.INHERIT)
+                            .start()
+                            .onExit()
+                            .join()
+                            .exitValue()
+                    == 0;
         } catch (IOException e) {
             throw new CommandException("--postgres needs taskset, from util-linux: " + e.getMessage());
         }

@@ -19,6 +19,7 @@ final class FakeSource implements SourceProbe {
     Duration longestDelay = Duration.ofMillis(1);
     boolean cutOff;
     boolean honoursHolds = true;
+    boolean stopsCommits;
     long commitsHeld;
 
     FakeSource(Env env) {
@@ -67,8 +68,8 @@ final class FakeSource implements SourceProbe {
             {
                 travel(() -> {
                     read = head();
-                    holding = true;
-                    holds++;
+                    holding = !stopsCommits || !hold.isZero();
+                    holds += holding ? 1 : 0;
                     env.schedule(hold, this::release);
                     answer(() -> position.accept(read));
                 });
@@ -109,6 +110,11 @@ final class FakeSource implements SourceProbe {
     @Override
     public void summarize(Duration timeout, Consumer<Optional<Summary>> callback) {
         callback.accept(Optional.empty());
+    }
+
+    @Override
+    public boolean holdStopsCommits() {
+        return stopsCommits;
     }
 
     @Override

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MomentFinderTest {
@@ -113,6 +114,21 @@ class MomentFinderTest {
         assertThat(stepsOf(names.toArray(String[]::new))).isGreaterThan(25);
 
         assertThat(sources.get("s0").commitsHeld).isLessThan(sources.get("s0").head() / 6);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 90", "8, 35"})
+    void holdsThatStopCommitsComeEveryTenthOfASecondWithinTheirShareOfTheTime(int delayMillis, int leastSteps) {
+        List<String> names = IntStream.range(0, 16).mapToObj(i -> "s" + i).toList();
+        start(1, names);
+        for (FakeSource source : sources.values()) {
+            source.stopsCommits = true;
+            source.longestDelay = Duration.ofMillis(delayMillis);
+        }
+        simulation.runFor(RUN);
+
+        assertThat(stepsOf(names.toArray(String[]::new))).isBetween(leastSteps, 100);
+        assertThat(sources.values()).allMatch(source -> source.commitsHeld < source.head() / 10);
     }
 
     @Test
