@@ -8,7 +8,7 @@ and so one quiet machine of 32 cores on which profiles can be taken.
 
 ## Where the time goes
 
-`scripts/postgres-lag --hold --drain --warm-up 7 --seconds 20`, on virtual machines of 32 AMD EPYC cores, half of them for the six servers. It reads the primary's flushed position every 5 ms and the standby's
+`scripts/postgres_lag.py --hold --drain --warm-up 7 --seconds 20`, on virtual machines of 32 AMD EPYC cores, half of them for the six servers. It reads the primary's flushed position every 5 ms and the standby's
 every 20 ms, and gives each standby a second reader, `pg_recvlogical` into `/dev/null`. That reader is the limit: no consumer gets a change sooner. This is the busiest source in the one run of the old code
 that had the machine to itself and made the rate, at 41,092 commits a second.
 
@@ -74,6 +74,14 @@ No run after the change reached 40,000 commits a second, and three runs can't sa
 A view over 16 busy servers gets no moment by luck, so it advanced only with each hold: after a rest of 40 times the last, up to 300 ms, and then at the next tick. Holds now begin 100 ms apart, or further if they would take
 over a tenth of the time (`moments.hold_percent`), and no longer wait for a tick. That made it likelier that an earlier attempt's second reading ends the hold, so a turn now waits for such attempts.
 Skipping the lucky tries while they keep failing was not built: between holds there are only three to a tick.
+
+| `testing/bugs/timed/view-over-sixteen-servers-is-slow.py`, 10,000 commits a second for 20 s, on the same machines | steps a second | freshness: median, p99, worst | a commit's p99 | named the hold after |
+| --- | --- | --- | --- | --- |
+| before, with one capture group; one run | 19.7 | 48, 145, 215 ms | 6.1 ms | not in 3 s |
+| after, with four; three runs | 15.1, 15.9, 17.6 | 51 to 62, 143 to 157, 158 to 173 ms | 5.3 to 6.6 ms | 0.9, 3.0, 0.8 s |
+
+So the target of 300 ms is met, but the old code met it too: on one quiet machine, with commits that take a millisecond to sync, reading twice still succeeds every so often. That is also why the view is slow to
+name the hold, which it does after 700 ms without a moment. The new pace shows only where luck fails. In `MomentFinderTest`, with 2 ms each way, 16 sources get over 90 moments in 10 s. A network was not tried.
 
 ## Groups of capture nodes
 

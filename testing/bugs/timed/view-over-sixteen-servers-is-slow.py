@@ -8,6 +8,7 @@ Got: no step in 10 s, and then a p99 of 631 ms at 1,600 commits a second.
 """
 
 import bisect
+import contextlib
 import os
 import random
 import re
@@ -16,6 +17,7 @@ import threading
 import time
 from pathlib import Path
 
+import psycopg
 from harness import PORT, SCRATCH, Cluster, Postgres, attempt, until, verdict
 
 COUNT, GROUPS = int(os.environ.get("SERVERS", 16)), int(os.environ.get("GROUPS", 4))
@@ -26,6 +28,7 @@ TABLES = """CREATE TABLE t (id int PRIMARY KEY, carrier int, v bigint, turns big
     CREATE TABLE carriers (id int PRIMARY KEY, region int);
     INSERT INTO carriers SELECT i, CASE i WHEN 0 THEN 0 ELSE 1 + i % 20 END FROM generate_series(0, 200) i;
     CREATE PUBLICATION p FOR ALL TABLES"""
+SUBSCRIBE = "COPY (SUBSCRIBE wide) TO STDOUT"
 TRANSFER = """\\set a random_zipfian(1, 10000, 1.01)
 \\set b random(10001, 20000)
 UPDATE t SET v = v + CASE id WHEN :a THEN 1 ELSE -1 END WHERE id IN (:a, :b);
@@ -60,7 +63,7 @@ shown, wrong = [(0, 0)], []
 
 def watch():
     total = 0
-    with cluster.connect().cursor().copy("COPY (SUBSCRIBE wide) TO STDOUT") as lines:
+    with contextlib.suppress(psycopg.OperationalError), cluster.connect().cursor().copy(SUBSCRIBE) as lines:
         for line in lines:
             frontier, diff, region, v, turns, spread = bytes(line).decode().split()
             if diff != "0":

@@ -116,8 +116,9 @@ class MomentFinderTest {
         assertThat(sources.get("s0").commitsHeld).isLessThan(sources.get("s0").head() / 6);
     }
 
+    /** A turn is four journeys, so with delays of 8 ms turns are up to 320 ms apart. */
     @ParameterizedTest
-    @CsvSource({"2, 90", "8, 35"})
+    @CsvSource({"2, 90", "8, 31"})
     void holdsThatStopCommitsComeEveryTenthOfASecondWithinTheirShareOfTheTime(int delayMillis, int leastSteps) {
         List<String> names = IntStream.range(0, 16).mapToObj(i -> "s" + i).toList();
         start(1, names);

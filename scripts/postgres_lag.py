@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs `freshet bench --postgres`, and says where its servers' commits spend their time until they are decoded.
 
-Usage: postgres-lag [--drain] [BENCH_OPTION...]
+Usage: postgres_lag.py [--drain] [BENCH_OPTION...]
 
 With --drain each standby gets a second reader, which only throws its changes away. No consumer can be fresher.
 """
@@ -58,7 +58,9 @@ class Watch:
 
 
 def pairs(scratch):
-    for folder in sorted(scratch.glob("freshet-postgres*"), key=lambda each: (each / "data/PG_VERSION").stat().st_mtime):
+    for folder in sorted(
+        scratch.glob("freshet-postgres*"), key=lambda each: (each / "data/PG_VERSION").stat().st_mtime
+    ):
         if (folder / "password").exists():
             password = (folder / "password").read_text()
             for conf in scratch.glob("freshet-postgres*/data/postgresql.auto.conf"):
@@ -67,7 +69,17 @@ def pairs(scratch):
 
 
 def drain(standby):
-    command = [PROGRAMS / "pg_recvlogical", "-d", standby.url, "-S", "drain", "--create-slot", "--start", "-P", "pgoutput"]
+    command = [
+        PROGRAMS / "pg_recvlogical",
+        "-d",
+        standby.url,
+        "-S",
+        "drain",
+        "--create-slot",
+        "--start",
+        "-P",
+        "pgoutput",
+    ]
     options = ["-o", "proto_version=2", "-o", "publication_names=freshet_bench", "-F", "0", "-f", os.devnull, "-n"]
     return subprocess.Popen(command + options, stderr=subprocess.DEVNULL)
 
@@ -130,7 +142,9 @@ def measure(servers, seconds, report):
         if thread in before:
             running[kind] += (ran - before[thread][1]) / nanos
             queued[kind] += (waited - before[thread][2]) / nanos
-    report.append("cores running+queued: " + ", ".join(f"{k} {running[k]:.1f}+{queued[k]:.1f}" for k in sorted(running)))
+    report.append(
+        "cores running+queued: " + ", ".join(f"{k} {running[k]:.1f}+{queued[k]:.1f}" for k in sorted(running))
+    )
 
 
 def main():
