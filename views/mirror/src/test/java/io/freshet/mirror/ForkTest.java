@@ -6,6 +6,7 @@ import io.freshet.core.Moment;
 import io.freshet.mirror.Oracle.Kind;
 import io.freshet.mirror.Oracle.Where;
 import io.freshet.plan.ViewDef;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.store.ViewRef;
 import io.freshet.store.publish.ForkStatus.Phase;
 import java.time.Duration;
@@ -151,6 +152,22 @@ class ForkTest {
         cluster.setWriting(true);
         cluster.sim.runUntil(() -> holder.position() > shadow.seal());
         awaitCurrent();
+        assertThat(cluster.switches()).isZero();
+    }
+
+    @Test
+    void disksThatAreFillingUpEndTheForkAndNoView() {
+        for (String store : cluster.sim.config().storeVoters(1)) {
+            cluster.sim
+                    .node(store)
+                    .disk()
+                    .setCapacity(cluster.sim.config().get(ClusterSetting.CONSENSUS_DISK_RESERVE_BYTES) * 3 / 2);
+        }
+        cluster.setWriting(true);
+        cluster.sim.runUntil(() -> shadow.fork().phase() == Phase.ENDED);
+        assertThat(shadow.fork().endReason()).contains("disks");
+        passTheSeal();
+        assertThat(holder.published().views()).isEqualTo(views.size());
         assertThat(cluster.switches()).isZero();
     }
 

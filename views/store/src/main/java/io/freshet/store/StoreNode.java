@@ -127,6 +127,11 @@ public final class StoreNode implements Node {
         }
 
         @Override
+        public boolean isLoading() {
+            return !shard.forks().all().isEmpty();
+        }
+
+        @Override
         public Checkpoint checkpoint() {
             return new ShardCheckpoint(shard);
         }

@@ -79,6 +79,21 @@ public final class RowBag implements MapOwner {
         }
     }
 
+    /** For batches whose sum is known to fit, though they come in an order in which a count may pass its limits on the way. */
+    public void addWrapping(RowBatch batch) {
+        digest = digest.plus(RowDigest.of(batch));
+        for (RowBatch.Cursor row = batch.cursor(); row.next(); ) {
+            try {
+                add(Slice.of(row), row.diff());
+            } catch (ArithmeticException _) {
+                long count = rows.add(Slice.of(row), 0);
+                add(Slice.of(row), -(count / 2));
+                add(Slice.of(row), -(count - count / 2));
+                add(Slice.of(row), count + row.diff());
+            }
+        }
+    }
+
     public void subtract(RowBatch batch) {
         add(batch, -1);
     }

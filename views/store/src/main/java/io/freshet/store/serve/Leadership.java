@@ -73,7 +73,7 @@ public final class Leadership implements ShardListener {
         this.shard = shard;
         this.audit = new Audit(env.metrics());
 
-        this.room = new Room(env.config(), group, shard.directory());
+        this.room = new Room(env, group, shard);
         this.expiry = new LeaseExpiry(env, shard, command -> propose(command, _ -> {}));
         this.forks = new ForkWatch(env, shard.forks(), keeper, feeds, this::report);
         this.stoppedViews = new StoppedViews(group, shard, this::propose);

@@ -2,11 +2,15 @@ package io.freshet.store.serve;
 
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.core.row.RowBatch;
+import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;
+import io.freshet.runtime.disk.Disk;
 import io.freshet.store.protocol.Command;
 import io.freshet.store.protocol.Result;
 import io.freshet.store.protocol.ViewDelta;
+import io.freshet.store.shard.ForkTable;
+import io.freshet.store.shard.Shard;
 import io.freshet.store.shard.StoredView;
 import io.freshet.store.shard.ViewDirectory;
 import java.util.Arrays;
@@ -25,18 +29,30 @@ final class Room {
     /** While the disks are nearly full, views may grow by this part of the reserve in all, which spares them a neighbour's brief excess. */
     private static final int SPARE_PART = 16;
 
+    /** A fork ends while this many reserves are still free, so that rows which may never commit cost no view its place. */
+    private static final int FORK_RESERVES = 2;
+
     /** A view that is smaller than this is never the one to blame. */
     private static final long SMALL_VIEW_BYTES = 256 << 10;
 
+    private static final String FULL_DISKS = "the view store's disks are nearly full";
+
     private final ReplicatedGroup<?> group;
+    private final Disk disk;
     private final ViewDirectory views;
+    private final ForkTable forks;
+    private final long forkFreeBytes;
     private final long quotaBytes;
     private final long spareBytes;
     private long grownBytes;
 
-    Room(ClusterConfig config, ReplicatedGroup<?> group, ViewDirectory views) {
+    Room(Env env, ReplicatedGroup<?> group, Shard shard) {
+        ClusterConfig config = env.config();
+        this.disk = env.disk();
         this.group = group;
-        this.views = views;
+        this.views = shard.directory();
+        this.forks = shard.forks();
+        this.forkFreeBytes = FORK_RESERVES * config.get(ClusterSetting.CONSENSUS_DISK_RESERVE_BYTES);
         this.quotaBytes = config.get(ClusterSetting.STORE_DATA_BYTES);
         this.spareBytes = config.get(ClusterSetting.CONSENSUS_DISK_RESERVE_BYTES) / SPARE_PART;
     }
@@ -54,6 +70,11 @@ final class Room {
         }
         if (!isWithinQuota(piece, ofRun)) {
             return new Result.NoRoom(quotaBytes);
+        }
+        if (forks.find(piece.token()) != null) {
+            return piece.deltas().isEmpty() || (group.hasDiskRoom() && disk.freeBytes() >= forkFreeBytes)
+                    ? null
+                    : new Result.Unfit(piece.deltas().getFirst().view(), FULL_DISKS);
         }
         if (group.hasDiskRoom()) {
             grownBytes = 0;
@@ -86,7 +107,7 @@ final class Room {
                     && expected > 0
                     && grownBytes + expected > spareBytes
                     && view.byteSize() + growth.getValue() > SMALL_VIEW_BYTES) {
-                return new Result.Unfit(view.id(), "the view store's disks are nearly full");
+                return new Result.Unfit(view.id(), FULL_DISKS);
             }
         }
         grownBytes += growths.values().stream().mapToLong(Long::longValue).sum();

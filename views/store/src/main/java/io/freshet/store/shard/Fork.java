@@ -96,6 +96,13 @@ public final class Fork implements MapOwner {
         draft.difference().gather(rows);
     }
 
+    /** Takes rows of a saved difference. */
+    void load(StoredView view, RowBatch rows) {
+        Drafts.Draft draft = drafts.of(view);
+        draft.contents().addWrapping(rows);
+        draft.difference().gather(rows);
+    }
+
     @Override
     public void forEachMap(Consumer<SpillingMap> visitor) {
         drafts.forEachMap(visitor);

@@ -81,7 +81,7 @@ public final class ShardLoader {
                                         .toList());
             case CheckpointPart.ForkRows(FencingToken token, ViewDelta rows) ->
                 Check.notNull(shard.forks().find(token), "the fork of saved rows")
-                        .add(view(rows.view()), rows.rows());
+                        .load(view(rows.view()), rows.rows());
             case SavedLineage saved -> loadLineage(view(saved.view()), saved.stretches());
             case StepRows(ViewDelta rows) -> stepRows.add(rows);
             case SavedStep saved -> loadStep(saved);
