@@ -116,6 +116,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 ## Big steps
 
 - [Streaming a big step](streaming-big-steps.md)
+- [A second version of a view, in the store and the mirror](forks-in-the-store.md)
 - [What a big step costs in the dataflow](big-step-state.md)
 - [Big steps without lockstep](free-passes.md)
 - [Idle cores, pauses, and a cluster's first big step](first-big-step.md)

@@ -30,6 +30,9 @@ final class TakeoverPolicy {
     /** By how many moments a healthy holder may have got ahead. After a long turn of the run's loop, its reports are seconds old. */
     private static final int LEVEL = 16;
 
+    /** How long a run that has lost its switch waits for a holder that doesn't get on toward that version. */
+    private static final int AHEAD_PATIENCE = 1200;
+
     private static final int MAX_DOUBLINGS = 7;
     private static final int FORGIVEN_AFTER = 1200;
 
@@ -39,6 +42,7 @@ final class TakeoverPolicy {
     private long now;
     private long watchingSince;
     private long lostAt = -TRUCE;
+    private long mayBeAheadUntil;
     private int doublings;
     private boolean holderIsOverdue;
 
@@ -91,6 +95,25 @@ final class TakeoverPolicy {
     /** The run has seen that its lease is gone, before any refusal. If it is slow, it must not take the lease back. */
     void onDisplaced() {
         lostAt = now;
+    }
+
+    /** The run has forgotten the steps before its switch, which were not the real ones. */
+    void onSwitched() {
+        mayBeAheadUntil = now + AHEAD_PATIENCE;
+    }
+
+    /** Whether the shard may still be older than the steps that the run has kept since its switch. */
+    boolean mayBeAhead() {
+        return now < mayBeAheadUntil;
+    }
+
+    /** The shard has come to a later version. */
+    void onShardMoved() {
+        mayBeAheadUntil = mayBeAhead() ? now + AHEAD_PATIENCE : 0;
+    }
+
+    void onLevel() {
+        mayBeAheadUntil = 0;
     }
 
     /** What to claim now, beside what the run holds. */

@@ -320,14 +320,16 @@ final class FeedSession implements Link.Listener<Feed.Request> {
             forget(follower);
             return new Feed.Dropped(follower.handle());
         }
-        Feed.Item item = follower.nextRecalled();
-        if (item != null || follower.isSumming()) {
-            return item;
-        }
+        // A recall may be of a big step, and all the view's readers would wait for it.
+        Feed.Item item = follower.isSumming() ? null : nextToKeepUp(follower);
+        return item != null ? item : follower.nextRecalled();
+    }
+
+    private Feed.@Nullable Item nextToKeepUp(Follower follower) {
         if (live.contains(follower)) {
             return follower.nextStaged();
         }
-        item = follower.nextToCatchUp();
+        Feed.Item item = follower.nextToCatchUp();
         return item != null ? item : goLive(follower);
     }
 
