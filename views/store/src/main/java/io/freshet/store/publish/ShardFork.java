@@ -1,15 +1,15 @@
 package io.freshet.store.publish;
 
-import java.util.Arrays;
 import io.freshet.core.Check;
-import io.freshet.store.protocol.Command;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.freshet.core.Moment;
-import org.jspecify.annotations.Nullable;
+import io.freshet.store.protocol.Command;
 import io.freshet.store.protocol.Publishing;
 import io.freshet.store.protocol.Result;
 import io.freshet.store.publish.ForkStatus.Phase;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A run's fork at one shard. From when it is wanted until the version of the switch, the run's steps may not be the real ones, so they
@@ -66,7 +66,10 @@ final class ShardFork {
 
     /** The next version at which a view was forked, once it has been granted. */
     long leapLimit(long from) {
-        return Arrays.stream(versions).filter(version -> version > from).findFirst().orElse(Long.MAX_VALUE);
+        return Arrays.stream(versions)
+                .filter(version -> version > from)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
     }
 
     void settle() {
@@ -159,7 +162,10 @@ final class ShardFork {
     private void ask() {
         if (policy.now() - wantedAt > MOST_PENDING_TICKS) {
             end("shard " + shard + " has not come to a version that it can go on from");
-        } else if (link.isInformed() && backlog.head() > 0 && standings.isComplete() && !standings.views().isEmpty()) {
+        } else if (link.isInformed()
+                && backlog.head() > 0
+                && standings.isComplete()
+                && !standings.views().isEmpty()) {
             backlog.trim(standings.oldestVersion());
             if (link.isWritable() && standings.cohorts().stream().allMatch(policy::canGoOnFrom)) {
                 link.ask(new Command.Fork(run, standings.views().toLongArray()));

@@ -1,9 +1,9 @@
 package io.freshet.store.publish;
 
-import io.freshet.store.protocol.Command;
 import io.freshet.consensus.client.LeaderLink;
-import org.jspecify.annotations.Nullable;
+import io.freshet.store.protocol.Command;
 import io.freshet.store.protocol.Publishing;
+import org.jspecify.annotations.Nullable;
 
 /** A publisher's conversation with one shard: the lease or fork that it has there, and which answers and reports still count. */
 final class ShardLink {

@@ -81,7 +81,7 @@ public final class Difference {
         return parts.get(index).rows();
     }
 
-    long byteSize() {
+    public long byteSize() {
         return partBytes + looseBytes;
     }
 

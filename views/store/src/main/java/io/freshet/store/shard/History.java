@@ -63,7 +63,7 @@ public final class History {
         return byteSize;
     }
 
-    long maxStepBytes() {
+    public long maxStepBytes() {
         return limits.maxStepBytes;
     }
 
