@@ -19,10 +19,11 @@ import org.HdrHistogram.Histogram;
 
 /**
  * Times one source on real processes, without the rest of the cluster. One-row updates arrive open loop throughout, and
- * a moment is taken every 25 ms. Each phase prints how long its own work took and what the updates saw meanwhile.
+ * a moment is taken every 25 ms. Each phase prints how long its own work took and what the updates saw meanwhile,
+ * and the longest that a moment took to be replayed.
  *
  * <p>The arguments are a new folder, a first port, the number of rows, the usual commit rate, and the phases: any of
- * {@code rate=N}, {@code copy}, {@code update}, {@code fill}, {@code failover} and {@code truncate}.
+ * {@code rate=N}, {@code copy=ROWS}, {@code update}, {@code fill}, {@code failover} and {@code truncate}.
  */
 final class SourceBenchmark {
     private static final String COLUMNS = " (id bigint PRIMARY KEY, parent bigint, region text, status text,"
@@ -37,6 +38,8 @@ final class SourceBenchmark {
     private final Statements sql =
             new Statements(SourceProcesses.NAME, "CREATE TABLE s.big" + COLUMNS + "CREATE TABLE s.small" + COLUMNS);
     private final Histogram latencyMicros = new Histogram(3);
+    private final Histogram replayMicros = new Histogram(3);
+    private final SourceChanges.Reader replayed;
     private final SourceProcesses nodes;
     private final NettyEnv env;
     private final SourceWriter writer;
@@ -58,6 +61,8 @@ final class SourceBenchmark {
         this.writer = SourceWriter.connect(env, SourceProcesses.NAME);
         this.probe = SourceProbe.connect(env, SourceProcesses.NAME);
         probe.insistOn(null);
+        this.replayed =
+                SourceChanges.connect(env).open(env, SourceProcesses.NAME, new Selection(List.of(), KeyRange.ALL));
         this.bulkEnv = env.fork("bulk");
         this.bulkWriter = CompletableFuture.supplyAsync(
                         () -> SourceWriter.connect(bulkEnv, SourceProcesses.NAME), bulkEnv)
@@ -87,15 +92,15 @@ final class SourceBenchmark {
             drive(
                     ownsBigTable ? "small" : "big",
                     phase.startsWith("rate=") ? Long.parseLong(phase.substring(5)) : usualRate);
-            switch (phase) {
-                case "copy" -> measure("copy 1000000 rows", () -> copy("big", 1_000_000));
+            switch (phase.split("=", -1)[0]) {
+                case "copy" -> measure(phase, () -> copy("big", Long.parseLong(phase.substring(5))));
                 case "update" -> measure(phase, () -> commit("UPDATE s.big SET weight = weight + 1"));
                 case "truncate" -> measure(phase, () -> commit("TRUNCATE s.big"));
                 case "fill" -> measure(FILL_GROUPS * FILL_RANGES + " snapshots", this::fill);
                 case "failover" -> failOver();
                 default -> measure(phase, () -> Thread.sleep(10_000));
             }
-            measure("  afterwards", () -> Thread.sleep(2000));
+            measure("  afterwards", () -> Thread.sleep(5000));
         }
     }
 
@@ -104,7 +109,9 @@ final class SourceBenchmark {
     }
 
     private void measure(String name, Work work) throws InterruptedException {
-        CompletableFuture.runAsync(latencyMicros::reset, env).join();
+        CompletableFuture.runAsync(latencyMicros::reset, env)
+                .thenRunAsync(replayMicros::reset, env)
+                .join();
         Map<String, Duration> before = nodes.cpu();
         long start = System.nanoTime();
         work.run();
@@ -115,13 +122,14 @@ final class SourceBenchmark {
                 .forEach((node, used) -> cores.append(
                         " %.2f".formatted(used.minus(before.get(node)).toNanos() / 1e9 / seconds)));
         System.out.printf(
-                "%-20s %5.2f s %7.0f commits/s  p50 %6.1f  p99 %6.1f  max %6.1f ms  cores%s%n",
+                "%-20s %5.2f s %7.0f commits/s  p50 %6.1f  p99 %6.1f  max %6.1f  replayed %6.1f ms  cores%s%n",
                 name,
                 seconds,
                 seen.getTotalCount() / seconds,
                 seen.getValueAtPercentile(50) / 1e3,
                 seen.getValueAtPercentile(99) / 1e3,
                 seen.getMaxValue() / 1e3,
+                CompletableFuture.supplyAsync(replayMicros::getMaxValue, env).join() / 1e3,
                 cores);
     }
 
@@ -150,8 +158,18 @@ final class SourceBenchmark {
 
     private void takeMoment() {
         SourceProbe.Attempt[] attempt = new SourceProbe.Attempt[1];
-        attempt[0] = probe.begin(Duration.ofMillis(10), position -> attempt[0].confirm(_ -> head = position));
+        attempt[0] = probe.begin(Duration.ofMillis(10), position -> attempt[0].confirm(_ -> awaitReplay(position)));
         env.schedule(Duration.ofSeconds(1), attempt[0]::abandon);
+    }
+
+    private void awaitReplay(long position) {
+        if (position > head) {
+            long began = env.nanoTime();
+            Counter read = new Counter();
+            replayed.changes(head, position, read);
+            head = position;
+            var _ = read.total.thenRun(() -> replayMicros.recordValue((env.nanoTime() - began) / 1000));
+        }
     }
 
     private void commit(String statement) {

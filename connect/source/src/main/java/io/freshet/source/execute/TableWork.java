@@ -30,6 +30,10 @@ final class TableWork {
     private @Nullable Numbering numbering;
     private boolean usesNumbers;
     private boolean drops;
+
+    /** Whether the running statement scans a table that the transaction had not written, and so comes to each key for the first time. */
+    private boolean scansUnwritten;
+
     private Overlay overlay = new Overlay(false);
     private TableShape shape;
     private int narrowestInsert = Integer.MAX_VALUE;
@@ -213,6 +217,7 @@ final class TableWork {
 
     /** Notes that the rows which pass the filter are being read. */
     void noteScan(RowFilter filter, Bindings bindings) {
+        scansUnwritten = overlay.entries().size() == 0;
         observe(context.recentWrites().ofTable(table));
         if (reads != null) {
             reads.addCondition(filter, bindings);
@@ -229,10 +234,12 @@ final class TableWork {
         } else {
             observe(context.recentWrites().ofTable(table));
         }
-        if ((depth > 0 ? read(key) : peek(key)) != null) {
+        boolean isFirst = depth == 0 && !overlay.covers(key);
+        if ((isFirst ? table.get(key) : depth > 0 ? read(key) : peek(key)) != null) {
             throw shape.duplicateKey(row).toException();
         }
-        add(key, row);
+        narrowestInsert = Math.min(narrowestInsert, shape.width());
+        write(key, null, row, isFirst);
     }
 
     /** Adds a row under a key that is known to be free. */
@@ -243,13 +250,22 @@ final class TableWork {
 
     /** Replaces or deletes a row that has been read. */
     void write(Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
+        write(key, oldRow, newRow, scansUnwritten);
+    }
+
+    /** @param isFirst whether the overlay is known to have no entry for the key */
+    private void write(Slice key, @Nullable Slice oldRow, @Nullable Slice newRow, boolean isFirst) {
         if (depth > 0) {
             undoLog().beforeWrite(key);
         }
         notePending(key);
         loggedRows++;
         loggedBytes += key.length() + (oldRow == null ? 0 : oldRow.length()) + (newRow == null ? 0 : newRow.length());
-        overlay.write(key, oldRow != null, newRow);
+        if (isFirst) {
+            overlay.writeFirst(key, oldRow != null, newRow);
+        } else {
+            overlay.write(key, oldRow != null, newRow);
+        }
     }
 
     /** Whether there is no row, which counts as reading the whole table. */
@@ -315,6 +331,7 @@ final class TableWork {
     /** @param stretches how many the statement is in */
     void startStatement(int stretches) {
         depth = stretches;
+        scansUnwritten = false;
         forgetMoved();
     }
 

@@ -294,7 +294,12 @@ public final class Database implements MapOwner {
                 }
                 overlay.prefetch(places, expected);
             }
-            overlay.write(change.key(), change.oldRow() != null, change.newRow());
+            // A built-in source logs net changes, whereas a captured transaction may change a row again.
+            if (start == null) {
+                overlay.write(change.key(), change.oldRow() != null, change.newRow());
+            } else {
+                overlay.writeFirst(change.key(), change.oldRow() != null, change.newRow());
+            }
         }
         tables.values().forEach(Table::catchUpOnMerging);
     }

@@ -110,6 +110,14 @@ public final class Overlay {
         addedRows = earlierAddedRows;
     }
 
+    /** Like {@link #write}, for a key that has no entry. That saves looking for one on disk. */
+    public void writeFirst(Slice key, boolean existed, @Nullable Slice row) {
+        if (row != null || !hidesTable) {
+            entries.replace(key, null, row == null ? TOMBSTONE : row);
+            addedRows += (row == null ? 0 : 1) - (existed && !hidesTable ? 1 : 0);
+        }
+    }
+
     /** Sets or deletes the row under a key, which did or did not have one until now. */
     public void write(Slice key, boolean existed, @Nullable Slice row) {
         if (!hidesTable) {
