@@ -115,6 +115,9 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 
 ## Big steps
 
+- [Reading a transaction ahead of its seal](reading-ahead.md)
+- [Pacing a big transaction at its source](pacing-pieces.md)
+- [How a job in PostgreSQL keeps pace](keeping-pace.md)
 - [Streaming a big step](streaming-big-steps.md)
 - [A second version of a view, in the store and the mirror](forks-in-the-store.md)
 - [What a big step costs in the dataflow](big-step-state.md)

@@ -5,6 +5,7 @@ Steps: follow a table of 3 million rows, and another that gets 50 commits a seco
 Expected: the other table's view is never over 2 s stale, and the first's shows the commit within 5 s.
 Got: 2 to 4 s for both, of which the server takes up to 2 to send the commit.
 Control: CONTROL=1 follows with a subscription of PostgreSQL's instead. ROWS and MEMORY_MB set the sizes, and LAUNCHER names another build.
+PACED=N updates N rows at a time in one transaction, with keep_pace() after each statement.
 """
 
 import os
@@ -15,6 +16,7 @@ from harness import PORT, Cluster, Postgres, until, verdict
 
 ROWS = int(os.environ.get("ROWS", 3_000_000))
 MEMORY_MB = int(os.environ.get("MEMORY_MB", 64_000))
+PACED = int(os.environ.get("PACED", 0))
 SETTINGS = ["shared_buffers=1GB", "max_wal_size=4GB"]
 pg = Postgres(settings=SETTINGS)
 up = pg.connect()
@@ -35,6 +37,8 @@ else:
     connect = Cluster("--sources", "", "--workers", "2", memory_mb=MEMORY_MB, launcher=launcher).connect
     db = connect()
     db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+    if PACED:
+        db.execute("ALTER SOURCE s INSTALL PACE")
     db.execute("CREATE MATERIALIZED VIEW own AS SELECT region, sum(amount) FROM s.big GROUP BY 1")
     db.execute("CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM s.ticks")
     own, other = "SELECT sum(sum) FROM own", "TABLE other"
@@ -65,7 +69,14 @@ for thread in threads:
     thread.start()
 time.sleep(5)
 began = time.monotonic()
-up.execute("UPDATE big SET amount = amount + 1")
+if PACED:
+    up.execute("BEGIN")
+    for first in range(0, ROWS, PACED):
+        up.execute(f"UPDATE big SET amount = amount + 1 WHERE id > {first} AND id <= {first + PACED}")
+        up.execute("SELECT freshet_pace.keep_pace()")
+    up.execute("COMMIT")
+else:
+    up.execute("UPDATE big SET amount = amount + 1")
 committed, meanwhile = time.monotonic(), max(stale)
 end = up.execute("SELECT pg_current_wal_lsn()").fetchone()[0]
 while not up.execute("SELECT max(sent_lsn) >= %s FROM pg_stat_replication", [end]).fetchone()[0]:

@@ -20,6 +20,7 @@ import io.freshet.postgres.feed.Schema;
 import io.freshet.postgres.server.DefaultZone;
 import io.freshet.postgres.server.Hold;
 import io.freshet.postgres.server.LeaderMark;
+import io.freshet.postgres.server.PaceFunction;
 import io.freshet.postgres.server.PostgresSourceOptions;
 import io.freshet.postgres.server.Prerequisites;
 import io.freshet.postgres.server.Publication;
@@ -115,34 +116,47 @@ public final class PostgresSources implements SourceAdmin {
 
     @Override
     public List<String> setHold(SourceDef source, @Nullable String owner, boolean installed) {
+        Hold hold = Hold.of(source, config);
+        List<String> notices = new ArrayList<>();
+        String deed = (installed ? "install" : "remove") + " the hold";
+        asOwner(source, owner, deed, "CREATE on the database and TRIGGER on the tables", session -> {
+            if (installed) {
+                notices.addAll(hold.install(
+                        session,
+                        Publication.describe(session, PostgresSourceOptions.publicationOf(source))
+                                .layout()));
+            } else {
+                hold.remove(session);
+            }
+        });
+        return notices;
+    }
+
+    @Override
+    public void setPace(SourceDef source, @Nullable String owner, boolean installed) {
+        if (installed) {
+            asOwner(source, owner, "install keep_pace()", "CREATE on the database", PaceFunction::install);
+        } else {
+            asOwner(source, owner, "remove keep_pace()", "the rights of its owner", PaceFunction::remove);
+        }
+    }
+
+    private void asOwner(SourceDef source, @Nullable String owner, String deed, String rights, Work work) {
         ServerUrl server = owner == null ? primaryOf(source) : Urls.parse("USING", owner, config);
         if (owner != null && !isAmong(server, source.servers())) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER_VALUE,
                     "the URL after USING leads to another database than that of source \"" + source.name() + "\"");
         }
-        Hold hold = Hold.of(source, config);
-        List<String> notices = new ArrayList<>();
         try {
-            on(server, TIMEOUT, session -> {
-                if (installed) {
-                    notices.addAll(hold.install(
-                            session,
-                            Publication.describe(session, PostgresSourceOptions.publicationOf(source))
-                                    .layout()));
-                } else {
-                    hold.remove(session);
-                }
-            });
-            return notices;
+            on(server, TIMEOUT, work);
         } catch (SQLException e) {
             boolean denied = SqlState.INSUFFICIENT_PRIVILEGE.code().equals(e.getSQLState());
             throw new SqlException(new SqlError(
                     denied ? SqlState.INSUFFICIENT_PRIVILEGE : SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "could not " + (installed ? "install" : "remove") + " the hold on " + server + ": "
-                            + Sessions.describe(e),
+                    "could not " + deed + " on " + server + ": " + Sessions.describe(e),
                     denied
-                            ? "It needs CREATE on the database and TRIGGER on the tables. Grant those, or add USING and the URL of a role that has them."
+                            ? "It needs " + rights + ". Grant those, or add USING and the URL of a role that has them."
                             : null));
         }
     }

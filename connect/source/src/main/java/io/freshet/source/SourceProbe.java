@@ -89,6 +89,9 @@ public interface SourceProbe {
     /** Lets the transaction commit as soon as it is logged. Later holds are ignored. */
     default void releaseSeal(BigTransaction.Id id) {}
 
+    /** The views that compute a transaction ahead have all its pieces up to this sequence number. An upstream's job may be waiting for that. */
+    default void noteComputed(BigTransaction.Id id, long through) {}
+
     /** Whether a primary has been heard from in the last 300 ms or so. If not, an attempt is futile. */
     boolean isResponsive();
 

@@ -45,6 +45,12 @@ public interface SourceAdmin {
                 SqlState.FEATURE_NOT_SUPPORTED, "a source of the kind \"" + source.kind() + "\" has no hold");
     }
 
+    /** Installs or removes the function with which the upstream's jobs keep pace. The owner is as for the hold. */
+    default void setPace(SourceDef source, @Nullable String owner, boolean installed) {
+        throw new SqlException(
+                SqlState.FEATURE_NOT_SUPPORTED, "a source of the kind \"" + source.kind() + "\" has no keep_pace()");
+    }
+
     /**
      * What the names mean on the primary now. If several servers say that they are one, all must agree.
      *

@@ -4,6 +4,7 @@ import io.freshet.plan.ServerUrl;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.server.AddressWatch;
 import io.freshet.postgres.server.Hold;
+import io.freshet.postgres.server.PaceFunction;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
@@ -24,6 +25,7 @@ import java.util.function.LongConsumer;
 public final class JdbcLine implements Line {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
     private static final Set<String> HOLD_REMOVED = Set.of("42883", "3F000", "42501");
+    private static final Duration PACE_CHECK_PERIOD = Duration.ofSeconds(2);
     private static final String INSERTED = "pg_current_wal_insert_lsn() - '0/0'";
     private static final String FLUSHED = "pg_current_wal_flush_lsn() - '0/0'";
 
@@ -41,6 +43,9 @@ public final class JdbcLine implements Line {
     // The thread's own.
     private WalPages pages = new WalPages(1, 1);
     private boolean holding;
+    private boolean hasPaceFunction;
+    private long nextPaceCheckNanos = System.nanoTime();
+    private long shownPace = -1;
 
     public JdbcLine(Env env, SourceDef source, ServerUrl server, Consumer<Timeline> onOpen, Consumer<String> onBroken) {
         this.env = env;
@@ -125,6 +130,24 @@ public final class JdbcLine implements Line {
             }
             long flushed = session.one("SELECT " + FLUSHED, row -> row.getLong(1));
             answer(() -> callback.accept(flushed));
+        });
+    }
+
+    @Override
+    public void showPace(long position) {
+        requests.add(session -> {
+            // A hold's transaction must stay short, and may be rolled back.
+            if (holding) {
+                return;
+            }
+            if (System.nanoTime() - nextPaceCheckNanos >= 0) {
+                nextPaceCheckNanos = System.nanoTime() + PACE_CHECK_PERIOD.toNanos();
+                hasPaceFunction = session.one(PaceFunction.IS_INSTALLED, row -> row.getBoolean(1));
+            }
+            if (hasPaceFunction && position != shownPace) {
+                shownPace = position;
+                session.execute(PaceFunction.announcement(source, env.config(), position));
+            }
         });
     }
 

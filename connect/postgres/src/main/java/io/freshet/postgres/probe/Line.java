@@ -47,6 +47,9 @@ public interface Line {
     /** Reads how far the log is flushed, after flushing all of it if {@code force} says so. */
     void readFlushed(boolean force, LongConsumer callback);
 
+    /** Tells the jobs that keep pace, if the database has their function, how far its log has been taken. */
+    default void showPace(long position) {}
+
     /** No callback runs after this. */
     void close();
 }

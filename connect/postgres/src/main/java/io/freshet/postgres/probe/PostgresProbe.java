@@ -53,6 +53,7 @@ public final class PostgresProbe implements SourceProbe {
     private final Line.Factory lines;
     private final CaptureLog capture;
     private final Timer ticker;
+    private final PacedPosition pace = new PacedPosition();
     /** The rounds whose verdicts are outstanding, oldest first. */
     private final Set<Round> judging = new LinkedHashSet<>();
 
@@ -94,7 +95,15 @@ public final class PostgresProbe implements SourceProbe {
 
     @Override
     public void watchBigTransactions(Consumer<List<BigTransaction>> listener) {
-        capture.watchBigTransactions(listener);
+        capture.watchBigTransactions(open -> {
+            pace.onDrafts(open, env.nanoTime());
+            listener.accept(open);
+        });
+    }
+
+    @Override
+    public void noteComputed(BigTransaction.Id id, long through) {
+        pace.onComputed(id, through);
     }
 
     @Override
@@ -171,6 +180,10 @@ public final class PostgresProbe implements SourceProbe {
 
     private void tick() {
         followPrimary();
+        long paced = pace.at(env.nanoTime());
+        if (primary != null && primary.isAnswering()) {
+            primary.line.showPace(paced);
+        }
         if (primary != null && primary.isAnswering() && isOlder(primary.armedAtNanos, ARMED_FOR_A_HOLD)) {
             primary.disarm();
         }
@@ -372,6 +385,9 @@ public final class PostgresProbe implements SourceProbe {
                     new PrimaryReadings.Pair(timeline, position, othersFirst, second.visibility(), second.inserted());
             capture.judge(pair.encode(), judged -> {
                 judging.remove(this);
+                if (!(judged instanceof Verdict.Moved)) {
+                    pace.onPassed(position, env.nanoTime());
+                }
                 if (judged instanceof Verdict.MovedTo) {
                     movedAtNanos = env.nanoTime();
                     stayArmedUntilNanos = held && second.flushed() > position

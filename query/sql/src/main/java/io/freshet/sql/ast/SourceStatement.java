@@ -26,6 +26,9 @@ public record SourceStatement(String name, Action action) implements Statement.U
      */
     public record SetHold(boolean installed, @Nullable String owner) implements Action {}
 
+    /** INSTALL PACE or REMOVE PACE: the function with which a job in the upstream waits for Freshet. The owner is as for the hold. */
+    public record SetPace(boolean installed, @Nullable String owner) implements Action {}
+
     public record Resync() implements Action {}
 
     public record Reattach() implements Action {}

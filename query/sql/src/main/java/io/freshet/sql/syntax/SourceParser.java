@@ -49,8 +49,12 @@ final class SourceParser {
         if (installed) {
             in.expect("install");
         }
-        in.expect("hold");
-        return new SourceStatement.SetHold(installed, in.accept("using") ? in.expect(Kind.STRING) : null);
+        boolean isPace = in.accept("pace");
+        if (!isPace) {
+            in.expect("hold");
+        }
+        String owner = in.accept("using") ? in.expect(Kind.STRING) : null;
+        return isPace ? new SourceStatement.SetPace(installed, owner) : new SourceStatement.SetHold(installed, owner);
     }
 
     private List<SourceOption.Text> options() {

@@ -64,6 +64,11 @@ final class SourceChanges {
                 // It can't be called back, so a cancel must not be answered while it may yet take effect.
                 job.offloadToTheEnd(() -> servers.get().setHold(source.get(), owner, installed))
                         .thenAccept(notices -> notices.forEach(session::notice));
+            case SourceStatement.SetPace(boolean installed, String owner) ->
+                job.offloadToTheEnd(() -> {
+                    servers.get().setPace(source.get(), owner, installed);
+                    return installed;
+                });
             case SourceStatement.Reattach _ -> throw new IllegalStateException("REATTACH only changes the catalog");
             case SourceStatement.Drop _ -> {
                 transaction.define(bound.changes());

@@ -183,7 +183,21 @@ public final class Preparations {
                     && groups.stream().noneMatch(group -> isAwaited(group, upcoming, groups))) {
                 release(upcoming, groups);
             }
+            SourceProbe probe = probes.apply(upcoming.source());
+            if (probe != null) {
+                probe.noteComputed(upcoming.id(), computedThrough(upcoming, groups));
+            }
         });
+    }
+
+    /** The last piece that every group has which is worth waiting for. */
+    private long computedThrough(Upcoming upcoming, List<Group> groups) {
+        return groups.stream()
+                .filter(group -> isAwaited(group, upcoming, groups))
+                .map(group -> shadows.get(group.id()))
+                .mapToLong(shadow -> shadow != null && shadow.upcoming().equals(upcoming) ? shadow.through() : 0)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     private void noteSuccessors(Group group, List<Group> groups) {

@@ -33,6 +33,9 @@ import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.SystemObjects;
 import io.freshet.store.StoreNode;
 import io.freshet.worker.WorkerNode;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -57,6 +60,7 @@ final class CaptureScenario {
     final Simulation sim;
     final Map<String, ModelCluster> clusters = new TreeMap<>();
     final ControllerClient controller;
+    final MeterRegistry controllerMeters = new SimpleMeterRegistry();
 
     /** By view, the position of its latest answer, and how many it has given. */
     final Map<String, Long> shown = new TreeMap<>();
@@ -75,17 +79,30 @@ final class CaptureScenario {
     }
 
     CaptureScenario(long seed, Flaw flaw, UnaryOperator<SourceDef> asCreated) {
-        this(seed, flaw, asCreated, true, _ -> List.of());
+        this(seed, flaw, asCreated, true, _ -> List.of(), config());
     }
 
     /** Follows {@code b} through its standby too. */
     static CaptureScenario onTwoStandbys(long seed) {
-        return new CaptureScenario(seed, Flaw.NONE, source -> source, false, _ -> List.of());
+        return new CaptureScenario(seed, Flaw.NONE, source -> source, false, _ -> List.of(), config());
     }
 
     /** Its nodes have these connectors too. */
     static CaptureScenario withOthers(long seed, Function<Simulation, List<? extends Connector>> others) {
-        return new CaptureScenario(seed, Flaw.NONE, source -> source, true, others);
+        return new CaptureScenario(seed, Flaw.NONE, source -> source, true, others, config());
+    }
+
+    /** Every draft gets shadows. */
+    static CaptureScenario withShadows(long seed) {
+        CaptureScenario run = new CaptureScenario(
+                seed,
+                Flaw.NONE,
+                source -> source,
+                true,
+                _ -> List.of(),
+                config().withSetting("source.prepare_rows", 1));
+        run.clusters.values().forEach(cluster -> cluster.draftMillis = 500);
+        return run;
     }
 
     private CaptureScenario(
@@ -93,10 +110,11 @@ final class CaptureScenario {
             Flaw flaw,
             UnaryOperator<SourceDef> asCreated,
             boolean decodesAPrimary,
-            Function<Simulation, List<? extends Connector>> others) {
+            Function<Simulation, List<? extends Connector>> others,
+            ClusterConfig nodes) {
         sim = new Simulation(
                 seed,
-                config().withSetting("consensus.checkpoint_bytes", seed % 2 == 0 ? 4000 : 400_000)
+                nodes.withSetting("consensus.checkpoint_bytes", seed % 2 == 0 ? 4000 : 400_000)
                         .withSetting("storage.memory_bytes", seed % 5 < 2 ? 1000 : 1 << 30));
         List<CatalogChange> changes = new ArrayList<>();
         for (String name : List.of("a", "b")) {
@@ -114,7 +132,10 @@ final class CaptureScenario {
         all.add(new ModelConnector(source -> clusters.get(source.name()), flaw, FirstReadings::new));
         Connectors connectors = new Connectors(all.toArray(Connector[]::new));
         start(Role.CAPTURE, env -> CaptureNode.start(env, connectors));
-        start(Role.CONTROLLER, env -> ControllerNode.start(env, new CaptureProbes(connectors)));
+        start(Role.CONTROLLER, env -> {
+            ((CompositeMeterRegistry) env.metrics()).add(controllerMeters);
+            return ControllerNode.start(env, new CaptureProbes(connectors));
+        });
         start(Role.STORE, StoreNode::start);
         start(Role.WORKER, WorkerNode::start);
         client = sim.tool("client");

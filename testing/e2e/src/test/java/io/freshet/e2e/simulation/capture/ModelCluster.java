@@ -95,6 +95,10 @@ final class ModelCluster {
     boolean isDecodingStalled;
     Duration decodingLag = Duration.ZERO;
     int chunkMillis = 5;
+
+    /** How long the stream may stand still after a draft, so that shadows get to read it. */
+    int draftMillis;
+
     int snapshots;
     int standbyLagMillis = 2;
     long replayed = START;

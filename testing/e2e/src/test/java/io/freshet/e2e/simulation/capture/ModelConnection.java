@@ -53,6 +53,7 @@ final class ModelConnection implements Connection {
     private final TreeMap<Long, Long> decodableAt = new TreeMap<>();
     private ModelDescription tables;
     private long position;
+    private long resumesAtNanos = Long.MIN_VALUE;
     private boolean closed;
 
     /** Whether the drafts so far are of a transaction that will be rolled back. */
@@ -109,8 +110,13 @@ final class ModelConnection implements Connection {
             tables = ModelDescription.CODEC.decode(origin.tables());
             decode();
             List<Change> changes = new ArrayList<>();
-            while (!decoded.isEmpty() && (changes.isEmpty() || random.nextInt(10) > 0)) {
+            while (!decoded.isEmpty()
+                    && link.env.nanoTime() >= resumesAtNanos
+                    && (changes.isEmpty() || random.nextInt(10) > 0)) {
                 changes.add(decoded.remove());
+                if (cluster.draftMillis > 0 && changes.getLast() instanceof Change.Draft && random.nextInt(3) == 0) {
+                    resumesAtNanos = link.env.nanoTime() + 1_000_000L * random.nextInt(cluster.draftMillis);
+                }
             }
             Timeline timeline =
                     link.flaw == Flaw.IGNORES_PROMOTIONS ? Timeline.of(origin.historyId()) : cluster.primary().timeline;
