@@ -58,6 +58,7 @@ BY_CLASS = (
     ("e2e.simulation.HeldLoopsSimulationTest", MODULE),
     ("e2e.simulation.ClusterSimulationTest", MANY_SEEDS),
     ("e2e.simulation.LiveChangesSimulationTest", MANY_SEEDS),
+    ("e2e.simulation.LiveQueriesSimulationTest", MANY_SEEDS),
     ("e2e.simulation.MembershipSimulationTest", MANY_SEEDS),
     ("e2e.simulation.RebalancingSimulationTest", MANY_SEEDS),
     ("e2e.simulation.SessionsSimulationTest", MANY_SEEDS),

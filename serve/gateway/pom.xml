@@ -42,6 +42,10 @@
       <artifactId>netty-codec-http</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.nimbusds</groupId>
+      <artifactId>nimbus-jose-jwt</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.micrometer</groupId>
       <artifactId>micrometer-registry-prometheus</artifactId>
     </dependency>
@@ -63,4 +67,20 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <!-- The console's board uses the JavaScript package. -->
+      <resource>
+        <directory>../js/src/main</directory>
+        <includes>
+          <include>live.js</include>
+        </includes>
+        <targetPath>io/freshet/gateway/console</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

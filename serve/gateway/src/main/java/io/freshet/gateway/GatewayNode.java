@@ -7,6 +7,7 @@ import io.freshet.connect.sinks.SinkHost;
 import io.freshet.connect.sinks.Targets;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.gateway.activity.SessionDirectory;
+import io.freshet.gateway.auth.Tokens;
 import io.freshet.gateway.auth.Users;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.cluster.History;
@@ -16,6 +17,7 @@ import io.freshet.gateway.cluster.ViewRenewal;
 import io.freshet.gateway.console.Exhibitor;
 import io.freshet.gateway.http.HttpServer;
 import io.freshet.gateway.limit.Throttle;
+import io.freshet.gateway.live.LiveQueries;
 import io.freshet.gateway.monitor.Metrics;
 import io.freshet.gateway.monitor.Monitor;
 import io.freshet.gateway.net.ClientTls;
@@ -91,6 +93,9 @@ public final class GatewayNode implements Node {
         Exhibitor exhibitor = new Exhibitor(watching);
         Users users = new Users(
                 env.config().get(ClusterSetting.PASSWORD), env.config().secret());
+        Tokens tokens = new Tokens(env.config());
+        LiveQueries live = new LiveQueries(
+                new Cluster(env.fork("live"), controller, mirror, meters, throttle, ids, witnesses, connectors, sinks));
         Optional<ClientTls> tls = ClientTls.of(env.config(), env.self());
         SessionDirectory directory = new SessionDirectory(watching);
         Function<Kind, RequestLoops> loops = kind -> {
@@ -99,7 +104,7 @@ public final class GatewayNode implements Node {
                 NettyEnv loop = env.fork(kind.name + "-" + i);
                 Cluster cluster =
                         new Cluster(loop, controller, mirror, meters, throttle, ids, witnesses, connectors, sinks);
-                SqlServer server = new SqlServer(cluster, new Feeds(cluster), users, directory, tls, kind.tick);
+                SqlServer server = new SqlServer(cluster, new Feeds(cluster, live), users, directory, tls, kind.tick);
                 loop.spaceTurns(() -> RequestLoops.spacingNanos(server));
                 servers.add(server);
             }
@@ -112,10 +117,10 @@ public final class GatewayNode implements Node {
             NettyEnv loop = env.fork("clients-" + i);
             Cluster cluster =
                     new Cluster(loop, controller, mirror, meters, throttle, ids, witnesses, connectors, sinks);
-            Feeds feeds = new Feeds(cluster);
+            Feeds feeds = new Feeds(cluster, live);
             SqlServer server = new SqlServer(cluster, feeds, users, directory, tls);
             sql.add(new Listener.Server(loop, channel -> server.serve(channel, places)));
-            HttpServer web = new HttpServer(cluster, feeds, users, monitor, metrics, exhibitor);
+            HttpServer web = new HttpServer(cluster, feeds, users, tokens, monitor, metrics, exhibitor);
             http.add(new Listener.Server(loop, channel -> {
                 tls.ifPresent(encryption -> encryption.start(channel));
                 web.serve(channel);

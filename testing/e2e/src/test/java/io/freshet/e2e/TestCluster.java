@@ -41,7 +41,7 @@ public final class TestCluster implements AutoCloseable {
     private final Map<String, NodeProcesses.Pause> pauses = new ConcurrentHashMap<>();
     private final Path dir;
     private final Thread cleanUp = new Thread(this::stopAndDelete);
-    private final LocalCluster local;
+    private volatile LocalCluster local;
 
     /** Makes a new folder ready, and gives the further options of {@code up}. */
     private interface Preparation {
@@ -187,7 +187,10 @@ public final class TestCluster implements AutoCloseable {
                 .orElseThrow();
     }
 
-    public void kill(String node) {
+    /** Adds gateways until there are so many. */
+public void growGatewaysTo(int count) throws IOException { freshet("apply", "--gateways=" + count).succeeded(); local = LocalCluster.open(dir); }
+
+public void kill(String node) {
         local.processes().kill(List.of(node));
     }
 

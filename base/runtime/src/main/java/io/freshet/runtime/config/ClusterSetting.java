@@ -64,6 +64,10 @@ public final class ClusterSetting<T> {
     public static final ClusterSetting<String> TLS_KEY = text("tls.key");
     public static final ClusterSetting<String> CLIENT_TLS_CERTIFICATE = text("client_tls.certificate");
     public static final ClusterSetting<String> CLIENT_TLS_KEY = text("client_tls.key");
+    public static final ClusterSetting<String> OIDC_ISSUER = text("oidc.issuer");
+    public static final ClusterSetting<String> OIDC_AUDIENCE = text("oidc.audience");
+    public static final ClusterSetting<String> OIDC_ROLE = text("oidc.role");
+    public static final ClusterSetting<String> OIDC_ROLE_CLAIM = text("oidc.role_claim");
 
     public static final ClusterSetting<Duration> CONSENSUS_BATCH = time("consensus.batch_micros", "us", 1000, 0);
     public static final ClusterSetting<Duration> CONSENSUS_FAILURE_TIMEOUT =
@@ -171,6 +175,9 @@ public final class ClusterSetting<T> {
         ClusterSetting<?> setting = BY_NAME.get(name);
         if (setting != null) {
             setting.check(text);
+            if (setting.equals(OIDC_ISSUER)) {
+                IssuerUrls.check(text, config);
+            }
         } else if (!RETIRED.contains(name) && !isJavaOptions(name, config)) {
             String nearest = Collections.max(names(), Comparator.comparingInt(known -> likeness(name, known)));
             throw new IllegalArgumentException("there is no setting " + name + ": the nearest is " + nearest);

@@ -152,5 +152,8 @@ public sealed interface Statement permits Command, Statement.Unbound {
     record Subscribe(
             Name view, @Nullable Expression where, @Nullable Expression after) implements Source {}
 
+    /** {@code SUBSCRIBE (SELECT ...)}. */
+    record SubscribeQuery(Query query, @Nullable Expression after) implements Source {}
+
     record DeclareCursor(String name, boolean binary, boolean withHold, Source rows) implements Unbound {}
 }

@@ -1,8 +1,6 @@
 package io.freshet.sql.bind;
 
-import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
-import io.freshet.core.SqlState;
 import io.freshet.expr.Comparison;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
@@ -10,15 +8,11 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.function.Builtins;
 import io.freshet.expr.function.SetFunctions;
 import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogObject;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.FilteredScan;
-import io.freshet.plan.ObjectKind;
 import io.freshet.plan.Plan;
 import io.freshet.plan.SortKey;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
-import io.freshet.plan.Wording;
 import io.freshet.plan.Write;
 import io.freshet.sql.ast.Access;
 import io.freshet.sql.ast.Name;
@@ -112,7 +106,8 @@ public final class StatementBinder {
         return switch (source) {
             case Statement.Select(Query query) ->
                 select(new QueryBinder(context).bind(query, Scope.root(Clause.FROM)), context);
-            case Statement.Subscribe subscribe -> subscribe(subscribe);
+            case Statement.Subscribe subscribe -> new SubscriptionBinder(context).bind(subscribe);
+            case Statement.SubscribeQuery subscribe -> new SubscriptionBinder(context).bind(subscribe);
         };
     }
 
@@ -142,85 +137,6 @@ public final class StatementBinder {
     }
 
     /** A literal may have been read in the session's zone and folded away, so only binding it in UTC shows whether the zone matters. */
-    private Bound.Subscribe subscribe(Statement.Subscribe subscribe) {
-        Bound.Subscribe bound = subscription(subscribe);
-        Environment environment = context.environment;
-        if (environment.zone() == null && environment.literalZone() == null) {
-            return bound;
-        }
-        List<SqlType> types = context.resolver.parameterTypes();
-        boolean readsZone;
-        try {
-            Bound.Subscribe inUtc = Context.bind(
-                    environment.inZone(null),
-                    types,
-                    types.size(),
-                    other -> new StatementBinder(other).subscription(subscribe));
-            readsZone = !withoutColumns(inUtc.computed()).equals(withoutColumns(bound.computed()));
-        } catch (SqlException _) {
-            readsZone = true;
-        }
-        return new Bound.Subscribe(
-                bound.view(), bound.filter(), bound.after(), bound.shown(), bound.meanings(), readsZone);
-    }
-
-    /** A column that is only passed on has the same values in any zone. */
-    private static List<Expr> withoutColumns(List<Expr> computed) {
-        return computed.stream().filter(each -> !(each instanceof Expr.Column)).toList();
-    }
-
-    private Bound.Subscribe subscription(Statement.Subscribe subscribe) {
-        Relations relations = new Relations(context);
-        CatalogObject named = relations.relation(subscribe.view());
-        ViewDef view = named.kind() == ObjectKind.VIEW ? null : relations.view(subscribe.view());
-        Input input =
-                view == null ? relations.scan(subscribe.view(), false, Wording.Use.RELATION) : relations.scan(view);
-        Scope scope = Scope.root(Clause.WHERE);
-        Expr filter =
-                new ExpressionBinder(context, scope.seeing(input.names())).condition(subscribe.where(), Clause.WHERE);
-        Expr after = subscribe.after() == null
-                ? null
-                : context.resolver.assign(
-                        new ExpressionBinder(context, scope).bind(subscribe.after()), SqlType.TEXT, "AFTER");
-        if (context.subqueries.occurIn(filter)
-                || Exprs.usesNow(filter)
-                || (after != null && context.subqueries.occurIn(after))) {
-            throw SqlException.unsupported("a subquery or now() in SUBSCRIBE");
-        }
-        List<Expr.Column> row = input.rel().columns();
-        Expr condition = Exprs.replaceColumns(filter, c -> new Expr.Column(row.indexOf(c), c.type()));
-        // The catalog remembers when a full name passes from view to view. It can't know a session's search path, or
-        // which overload fits.
-        List<Long> meanings = new ArrayList<>(context.text.functions());
-        if (subscribe.view().schema() == null && !Catalog.PUBLIC.equals(named.schema())) {
-            meanings.add(named.id());
-        }
-        if (view != null) {
-            return new Bound.Subscribe(view, condition, after, null, meanings, false);
-        }
-        FilteredScan rows = FilteredScan.of(input.rel()
-                        .keep(row.subList(0, input.names().fields().size()))
-                        .toPlan())
-                .filter(found -> !Exprs.usesNow(found.filter())
-                        && found.outputs().stream().noneMatch(Exprs::usesNow))
-                .map(found -> found.where(condition))
-                .orElse(null);
-        if (rows == null || !(rows.scan() instanceof Plan.ViewScan scan)) {
-            throw new SqlError(
-                            SqlState.FEATURE_NOT_SUPPORTED,
-                            "view \"" + subscribe.view() + "\" can only be queried with SELECT",
-                            "To be subscribed to or read over HTTP, a plain view must only filter and project one materialized view, without now().")
-                    .toException();
-        }
-        return new Bound.Subscribe(
-                context.catalog().view(scan.viewId()).orElseThrow(),
-                rows.filter(),
-                after,
-                new Bound.Shown(Lists.map(input.names().fields(), Field::toColumn), rows),
-                meanings,
-                false);
-    }
-
     private Bound truncate(List<Name> names, boolean restarts) {
         List<TableDef> tables =
                 names.stream().map(new Relations(context)::table).distinct().toList();

@@ -44,6 +44,7 @@ public sealed interface Bound {
      * @param filter a condition on the view's row; the literal TRUE for none. See {@link io.freshet.plan.RowFilter}.
      * @param after a text that reads no column: the frontier to resume from
      * @param shown null unless it is to a plain view
+     * @param query null unless it is to a SELECT, or needs one. The view is then the one that gives the rows.
      * @param meanings the ids of what its names were found to mean, where another session or a later one may find others
      * @param readsZone whether it would have other rows in UTC
      */
@@ -52,18 +53,32 @@ public sealed interface Bound {
             Expr filter,
             @Nullable Expr after,
             @Nullable Shown shown,
+            @Nullable Select query,
             List<Long> meanings,
             boolean readsZone)
             implements Rows {
-        /** The filter, and the results of a plain view. */
+        /** Whether its rows are more than a filter and a projection of its view's. Only its {@link #query} then says what they are. */
+        public boolean isLive() {
+            return query != null && shown == null;
+        }
+
+        /** The filter and the results of a plain view, or all that a live query computes. */
         public List<Expr> computed() {
+            if (query != null && shown == null) {
+                List<Expr> all = new ArrayList<>(List.of(query.offset(), query.limit()));
+                var _ = query.plan().mapExpressions(expression -> {
+                    all.add(expression);
+                    return expression;
+                });
+                return all;
+            }
             return Stream.concat(Stream.of(filter), shown == null ? Stream.empty() : shown.rows.outputs().stream())
                     .toList();
         }
 
         /** Those of the rows that the client gets. */
         public List<ColumnDef> rowColumns() {
-            return shown == null ? view.columns() : shown.columns;
+            return shown != null ? shown.columns : query != null ? query.columns() : view.columns();
         }
 
         /** The frontier, the diff, and the view's columns. */

@@ -37,6 +37,10 @@ final class StreamParser {
 
     Statement.Source subscribe() {
         in.accept("to");
+        if (in.sees("(")) {
+            return new Statement.SubscribeQuery(
+                    in.parenthesized(queries::query), queries.expressions().after("after"));
+        }
         Name view = in.qualifiedName();
         return new Statement.Subscribe(
                 view,

@@ -19,19 +19,20 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A client that has logged in. What it may do is looked up each time, so a REVOKE needs no new login. */
-public record User(long role, String name, long login) {
+public record User(
+        long role, String name, long login, @Nullable Claims claims) {
     /** Has no rights, and no role has this id. */
     private static final long NOBODY = -1;
 
     public User(long role, String name) {
-        this(role, name, role);
+        this(role, name, role, null);
     }
 
     /** This user after SET ROLE, or with null after RESET ROLE. */
     public User as(@Nullable String other, Catalog catalog) {
         return other == null
                 ? this
-                : new User(catalog.roles().find(other).map(RoleDef::id).orElse(NOBODY), other, login);
+                : new User(catalog.roles().find(other).map(RoleDef::id).orElse(NOBODY), other, login, claims);
     }
 
     /** Fails unless the user may SET this ROLE. */

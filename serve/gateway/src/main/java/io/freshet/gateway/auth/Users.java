@@ -63,16 +63,22 @@ public final class Users {
      */
     public CompletableFuture<Account> find(Cluster cluster, Job job, String name) {
         return cluster.awaitFirstCatalog(job).thenCompose(_ -> {
-            if (!cluster.controller().isCatalogConfirmed() && !name.equals(Roles.FIRST_USER.name())) {
-                throw new SqlException(
-                        SqlState.CANNOT_CONNECT_NOW,
-                        "this gateway has not reached the controller since it started, so it can't check roles");
+            if (!name.equals(Roles.FIRST_USER.name())) {
+                requireConfirmedCatalog(cluster);
             }
             Account known = account(cluster.catalog(), name);
             return known.user.role() != NO_ROLE
                     ? CompletableFuture.completedFuture(known)
                     : cluster.catchUp(job).thenApply(catalog -> account(catalog, name));
         });
+    }
+
+    static void requireConfirmedCatalog(Cluster cluster) {
+        if (!cluster.controller().isCatalogConfirmed()) {
+            throw new SqlException(
+                    SqlState.CANNOT_CONNECT_NOW,
+                    "this gateway has not reached the controller since it started, so it can't check roles");
+        }
     }
 
     Account account(Catalog catalog, String name) {

@@ -89,11 +89,16 @@ public record History(long base, List<String> builtInSources, Supplier<Catalog> 
      * @throws SqlException 72000 if another history showed it
      */
     public @Nullable Frontier resumed(@Nullable Frontier after, ViewDef view) {
+        return resumed(after, List.of(view));
+    }
+
+    /** The same, for a subscription that reads these views. */
+    public @Nullable Frontier resumed(@Nullable Frontier after, Collection<ViewDef> views) {
         if (after == null) {
             return null;
         }
         Frontier positions = after.without(Frontier.HISTORY);
-        if (!shown(positions, view).equals(after)) {
+        if (!shown(positions, views).equals(after)) {
             throw new SqlException(
                     SqlState.SNAPSHOT_TOO_OLD,
                     "cannot resume after \"" + after

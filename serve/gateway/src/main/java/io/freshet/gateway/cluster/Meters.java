@@ -13,6 +13,8 @@ import java.util.stream.LongStream;
 public record Meters(
         AtomicInteger connections,
         AtomicInteger subscriptions,
+        AtomicInteger liveSeries,
+        Counter liveReads,
         Timer commits,
         Timer reads,
         Counter preparedCommits,
@@ -28,6 +30,8 @@ public record Meters(
         return new Meters(
                 gauge(registry, "connections", "Open SQL and HTTP connections"),
                 gauge(registry, "subscriptions", "Running subscriptions"),
+                gauge(registry, "live.queries", "Distinct live queries and subqueries that are kept up to date"),
+                counter(registry, "live.reads", "Answers of live queries that had to be read afresh"),
                 timer(registry, "commit", "From sending a commit to its source until the acknowledgement"),
                 timer(registry, "read", "From the start of a query until its first row is at hand"),
                 counter(registry, "prepared.commits", "Commits that took the short path for prepared writes"),

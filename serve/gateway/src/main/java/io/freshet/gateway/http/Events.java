@@ -6,11 +6,18 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.freshet.core.Frontier;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowReader;
+import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.net.Output;
 import io.freshet.gateway.subscribe.Feed;
+import io.freshet.gateway.subscribe.FeedRequest;
+import io.freshet.gateway.subscribe.FeedWriter;
+import io.freshet.gateway.subscribe.Feeds;
 import io.freshet.gateway.subscribe.Lag;
 import io.freshet.gateway.subscribe.UpdateFormat;
 import io.freshet.mirror.Update;
 import io.freshet.plan.JsonRows;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A view's updates as server-sent events, one for each frontier. */
@@ -70,16 +77,20 @@ final class Events implements UpdateFormat {
                 rows.append(row.wrap(change), text).append('}');
             }
         }
-        // A json value keeps its own white space, in which a line break would end the event's data.
+        joinLines(text, start);
+        if (piece == UpdateFormat.pieces(update) - 1) {
+            text.append("]}\n\n");
+        }
+        return text.toString().getBytes(UTF_8);
+    }
+
+    /** A json value keeps its own white space, in which a line break would end the event's data. */
+    static void joinLines(StringBuilder text, int start) {
         for (int i = start; i < text.length(); i++) {
             if (text.charAt(i) == '\n' || text.charAt(i) == '\r') {
                 text.setCharAt(i, ' ');
             }
         }
-        if (piece == UpdateFormat.pieces(update) - 1) {
-            text.append("]}\n\n");
-        }
-        return text.toString().getBytes(UTF_8);
     }
 
     @Override
@@ -88,16 +99,40 @@ final class Events implements UpdateFormat {
     }
 
     /** Whether the stream stands inside an event. Any blank line would then pass it off as whole, with its id. */
-    boolean isCutShort() {
+    @Override
+    public boolean isCutShort() {
         return cutShort;
     }
 
-    static byte[] lag(Lag lag) {
+    /** Opens a feed whose notices go to the response, once that has begun. */
+    static CompletableFuture<Feed> open(Job job, Exchange exchange, Feeds feeds, Visitor visitor, FeedRequest request) {
+        return feeds.open(job, visitor.user(), visitor.login(), request, lag -> {
+            if (exchange.hasBegun()) {
+                exchange.body().write(lag(lag));
+                exchange.body().flush();
+            }
+        });
+    }
+
+    /** Answers with a feed's events, and at last with its error. */
+    static CompletableFuture<Done> stream(Job job, Exchange exchange, Feed feed, UpdateFormat format) {
+        Output body = exchange.begin(CONTENT_TYPE);
+        exchange.flushHeaders();
+        return FeedWriter.stream(job, feed, format, body).exceptionallyCompose(failure -> {
+            if (format.isCutShort()) {
+                return exchange.fail(HttpFailure.of(failure));
+            }
+            body.write(error(HttpFailure.of(failure)));
+            return exchange.end();
+        });
+    }
+
+    private static byte[] lag(Lag lag) {
         ObjectNode data = Json.object().put("lag_ms", lag.millis()).put("waiting_for", lag.waitingFor());
         return named("lag", (lag.isLowerBound() ? data.put("at_least", true) : data).toString());
     }
 
-    static byte[] error(HttpFailure failure) {
+    private static byte[] error(HttpFailure failure) {
         return named("error", failure.toJson());
     }
 

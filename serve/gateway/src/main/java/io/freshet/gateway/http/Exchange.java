@@ -43,13 +43,19 @@ final class Exchange {
             + " img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
             + " require-trusted-types-for 'script'; trusted-types 'none'";
 
+    /** How long a browser may go without asking again whether it may send a request. Chromium allows no more. */
+    private static final int PREFLIGHT_SECONDS = 7200;
+
     private final Channel channel;
     private final HttpRequest request;
     private final Output body;
     private final HttpHeaders moreHeaders = new DefaultHttpHeaders();
     private boolean begun;
+    private CompletableFuture<byte[]> content;
 
-    Exchange(Channel channel, HttpRequest request, Output body) {
+    /** @param content the request's body, once all of it is here */
+    Exchange(Channel channel, HttpRequest request, CompletableFuture<byte[]> content, Output body) {
+        this.content = content;
         this.channel = channel;
         this.request = request;
         this.body = body;
@@ -57,6 +63,14 @@ final class Exchange {
 
     HttpRequest request() {
         return request;
+    }
+
+    /** The request's body. It can be had once, since a stream must not hold it for as long as it lasts. */
+    CompletableFuture<byte[]> takeContent(Job job) {
+        CompletableFuture<byte[]> taken = job.newWait();
+        Futures.forward(content, taken);
+        content = CompletableFuture.completedFuture(new byte[0]);
+        return taken;
     }
 
     QueryStringDecoder uri() {
@@ -92,7 +106,8 @@ final class Exchange {
     void allowOtherSites() {
         moreHeaders
                 .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
-                .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "authorization, last-event-id");
+                .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type, last-event-id")
+                .set(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, PREFLIGHT_SECONDS);
     }
 
     /** Reads part of the request. What can't be read is the client's fault. */
@@ -171,7 +186,12 @@ final class Exchange {
         }
         FullHttpResponse response = whole(failure.status(), JSON, (failure.toJson() + "\n").getBytes(UTF_8));
         if (failure.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
-            response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"Freshet\", charset=\"UTF-8\"");
+            response.headers()
+                    .set(
+                            HttpHeaderNames.WWW_AUTHENTICATE,
+                            failure.error().state() == SqlState.INVALID_AUTHORIZATION_SPECIFICATION
+                                    ? "Bearer realm=\"Freshet\", error=\"invalid_token\""
+                                    : "Basic realm=\"Freshet\", charset=\"UTF-8\"");
         }
         HttpUtil.setKeepAlive(response, request.decoderResult().isSuccess());
         return send(response);

@@ -9,12 +9,21 @@ import io.freshet.gateway.limit.Claim;
 import io.freshet.gateway.net.Output;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Map;
@@ -23,10 +32,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** One client's connection. Request bodies mean nothing here, and are dropped as they arrive. */
+/** One client's connection. Only a POST's body means anything here, and others are dropped as they arrive. */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final int MAX_PIPELINED = 128;
     private static final int BYTES_PER_HEADER = 160;
+    private static final int MAX_BODY_BYTES = 64 << 10;
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
     /** How long a request may wait, say for a view that is filling, before its answer starts. */
@@ -40,11 +50,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private final Channel channel;
     private final Output body;
     private final BiFunction<Job, Exchange, CompletableFuture<Done>> server;
-    private final Queue<HttpRequest> waiting = new ArrayDeque<>(2);
+    private final Queue<Exchange> waiting = new ArrayDeque<>(2);
     private final Claim memory = new Claim();
     private long waitingBytes;
+    private @Nullable Content arriving;
     private @Nullable Job running;
     private Timer timer;
+
+    /** A body that has yet to end. */
+    private record Content(ByteArrayOutputStream bytes, CompletableFuture<byte[]> whole) {}
 
     HttpConnection(Env env, Channel channel, BiFunction<Job, Exchange, CompletableFuture<Done>> server) {
         this.env = env;
@@ -64,9 +78,44 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 return;
             }
             waitingBytes = bytes;
-            waiting.add(request);
+            CompletableFuture<byte[]> content = new CompletableFuture<>();
+            arriving =
+                    request.method().equals(HttpMethod.POST) ? new Content(new ByteArrayOutputStream(), content) : null;
+            if (arriving != null && running == null && HttpUtil.is100ContinueExpected(request)) {
+                var _ = channel.writeAndFlush(
+                        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+            }
+            waiting.add(new Exchange(channel, request, content, body));
             next();
             channel.config().setAutoRead(waiting.isEmpty());
+        }
+        if (message instanceof HttpContent part && arriving != null) {
+            take(part, arriving);
+        }
+    }
+
+    /** The next request is not read while one waits, so a connection holds two bodies at most, or what one read has brought. */
+    private void take(HttpContent part, Content content) {
+        long bytes = (long) content.bytes.size() + part.content().readableBytes();
+        if (part.decoderResult().isFailure()) {
+            content.whole.completeExceptionally(new HttpFailure(
+                    HttpResponseStatus.BAD_REQUEST, SqlState.PROTOCOL_VIOLATION, "the request's body is malformed"));
+        } else if (bytes > MAX_BODY_BYTES) {
+            content.whole.completeExceptionally(new HttpFailure(
+                    HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "a request's body may have " + (MAX_BODY_BYTES >> 10) + " KB"));
+        } else if (!memory.tryResize(waitingBytes + bytes)) {
+            close();
+        } else {
+            content.bytes.writeBytes(ByteBufUtil.getBytes(part.content()));
+            if (part instanceof LastHttpContent) {
+                content.whole.complete(content.bytes.toByteArray());
+            }
+        }
+        if (content.whole.isDone()) {
+            arriving = null;
+            memory.tryResize(waitingBytes);
         }
     }
 
@@ -86,7 +135,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
         Job job = new Job(env);
         running = job;
-        Exchange exchange = new Exchange(channel, waiting.remove(), body);
+        Exchange exchange = waiting.remove();
         channel.config().setAutoRead(waiting.isEmpty());
         timer.cancel();
         timer = env.schedule(ANSWER_TIMEOUT, () -> {

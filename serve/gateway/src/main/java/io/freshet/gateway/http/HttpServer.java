@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.auth.Tokens;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.auth.Users;
 import io.freshet.gateway.cluster.Cluster;
@@ -12,6 +14,7 @@ import io.freshet.gateway.console.Exhibitor;
 import io.freshet.gateway.monitor.Metrics;
 import io.freshet.gateway.monitor.Monitor;
 import io.freshet.gateway.subscribe.Feeds;
+import io.freshet.runtime.Timer;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -30,18 +33,30 @@ public final class HttpServer {
     private static final int MAX_LINE_BYTES = 16 << 10;
     private static final int MOST_SEGMENTS = 3;
     private static final String BASIC = "Basic ";
+    private static final String BEARER = "Bearer ";
+    private static final List<String> LIVE = List.of("live");
 
     private final Cluster cluster;
     private final Users users;
+    private final Tokens tokens;
     private final Monitor monitor;
     private final Metrics metrics;
     private final ConsoleRoutes console;
     private final ViewRoutes views;
+    private final LiveRoute live;
 
     public HttpServer(
-            Cluster cluster, Feeds feeds, Users users, Monitor monitor, Metrics metrics, Exhibitor exhibitor) {
+            Cluster cluster,
+            Feeds feeds,
+            Users users,
+            Tokens tokens,
+            Monitor monitor,
+            Metrics metrics,
+            Exhibitor exhibitor) {
         this.cluster = cluster;
         this.users = users;
+        this.tokens = tokens;
+        this.live = new LiveRoute(cluster, feeds);
         this.monitor = monitor;
         this.metrics = metrics;
         this.console = new ConsoleRoutes(cluster, monitor, exhibitor);
@@ -65,13 +80,13 @@ public final class HttpServer {
     private CompletableFuture<Done> answer(Job job, Exchange exchange) {
         HttpMethod method = exchange.request().method();
         List<String> path = segments(exchange.uri().rawPath());
-        if (path.size() > 1 && path.getFirst().equals("views")) {
+        if (isForRows(path)) {
             exchange.allowOtherSites();
             if (method.equals(HttpMethod.OPTIONS)) {
                 return exchange.reply(Exchange.TEXT, "");
             }
         }
-        exchange.requireMethod(isDrill(path) ? HttpMethod.POST : HttpMethod.GET);
+        exchange.requireMethod(isDrill(path) || path.equals(LIVE) ? HttpMethod.POST : HttpMethod.GET);
         if (path.equals(List.of("healthz"))) {
             return exchange.reply(Exchange.TEXT, "ok\n");
         }
@@ -79,16 +94,42 @@ public final class HttpServer {
             throw new HttpFailure(
                     HttpResponseStatus.SERVICE_UNAVAILABLE, SqlState.TOO_MANY_CONNECTIONS, "too many clients already");
         }
-        return authenticate(job, exchange).thenCompose(account -> route(job, exchange, path, account));
+        String header = exchange.request().headers().get(HttpHeaderNames.AUTHORIZATION, "");
+        if (header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+            return tokens.admit(cluster, job, header.substring(BEARER.length()).strip())
+                    .thenCompose(bearer -> serveBearer(job, exchange, path, bearer));
+        }
+        return authenticate(job, exchange, header)
+                .thenCompose(account -> route(
+                        job,
+                        exchange,
+                        path,
+                        new Visitor(account.user(), catalog -> users.checkUnchanged(catalog, account))));
     }
 
-    private CompletableFuture<Done> route(Job job, Exchange exchange, List<String> path, Users.Account account) {
-        User user = account.user();
+    private static boolean isForRows(List<String> path) {
+        return path.equals(LIVE) || (path.size() > 1 && path.getFirst().equals("views"));
+    }
+
+    private CompletableFuture<Done> serveBearer(Job job, Exchange exchange, List<String> path, Tokens.Bearer bearer) {
+        if (!isForRows(path)) {
+            throw User.denied("to open this page with a token");
+        }
+        Timer expiry = cluster.env().schedule(bearer.timeLeft(cluster.env()), () -> job.cancel(Tokens.expired()));
+        Visitor visitor = new Visitor(bearer.user(), catalog -> tokens.checkUnchanged(catalog, bearer.user()));
+        return Futures.andFinally(Futures.attempt(() -> route(job, exchange, path, visitor)), expiry::cancel);
+    }
+
+    private CompletableFuture<Done> route(Job job, Exchange exchange, List<String> path, Visitor visitor) {
+        User user = visitor.user();
+        if (path.equals(LIVE)) {
+            return live.follow(job, exchange, visitor);
+        }
         if (path.size() == 2 && path.getFirst().equals("views")) {
             return views.read(job, exchange, path.get(1), user);
         }
         if (path.size() == 3 && path.getFirst().equals("views") && path.get(2).equals("changes")) {
-            return views.follow(job, exchange, path.get(1), user, catalog -> users.checkUnchanged(catalog, account));
+            return views.follow(job, exchange, path.get(1), visitor);
         }
         if (path.equals(List.of("metrics"))) {
             return monitor.overview(job, user)
@@ -123,8 +164,7 @@ public final class HttpServer {
                 .toList();
     }
 
-    private CompletableFuture<Users.Account> authenticate(Job job, Exchange exchange) {
-        String header = exchange.request().headers().get(HttpHeaderNames.AUTHORIZATION, "");
+    private CompletableFuture<Users.Account> authenticate(Job job, Exchange exchange, String header) {
         if (!header.regionMatches(true, 0, BASIC, 0, BASIC.length())) {
             throw unauthorized("a user and password are needed");
         }

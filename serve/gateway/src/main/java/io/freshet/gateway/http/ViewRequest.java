@@ -7,7 +7,6 @@ import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Comparison;
-import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
@@ -15,32 +14,27 @@ import io.freshet.expr.TypeKind;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.value.Spellings;
 import io.freshet.expr.value.ValueType;
-import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.limit.Claim;
+import io.freshet.gateway.live.LiveQuery;
 import io.freshet.gateway.query.Constants;
-import io.freshet.gateway.settings.Setting;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.gateway.statement.Planned;
+import io.freshet.gateway.subscribe.FeedRequest;
+import io.freshet.gateway.subscribe.Manner;
 import io.freshet.gateway.subscribe.Terms;
-import io.freshet.gateway.system.Caller;
-import io.freshet.gateway.system.SystemCatalog;
-import io.freshet.gateway.system.SystemFunctions;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.FilteredScan;
+import io.freshet.plan.Plan;
 import io.freshet.plan.QualifiedName;
 import io.freshet.plan.ViewDef;
 import io.freshet.source.Weights;
 import io.freshet.sql.Sql;
 import io.freshet.sql.bound.Bound;
-import io.freshet.sql.bound.Environment;
-import io.freshet.sql.bound.SessionCall;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -50,12 +44,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a request asks of a view. Each query parameter is a column and its value, or a {@code freshet.*} setting.
  *
+ * @param live null unless it is of a plain view that needs a live query, and then in place of the filter
  * @param after the frontier to resume from
  */
 record ViewRequest(
-        long catalogVersion,
+        Catalog catalog,
         ViewDef view,
         Expr filter,
+        @Nullable LiveQuery live,
         Terms terms,
         Settings settings,
         @Nullable Frontier after) {
@@ -83,55 +79,43 @@ record ViewRequest(
         QualifiedName plain = catalog.plainView(name)
                 .orElseThrow(() -> new SqlException(SqlState.UNDEFINED_TABLE, "view \"" + name + "\" does not exist"))
                 .name();
-        return job.evaluate(() -> plan(plain, catalog, login))
-                .thenCompose(planned -> answerCalls(job, cluster, login, planned)
-                        .thenCompose(bindings -> job.offload(() -> {
-                            Bound.Subscribe rows =
-                                    (Bound.Subscribe) planned.prepared().statement();
-                            FilteredScan scan =
-                                    Check.notNull(rows.shown(), "a plain view").rows();
-                            return read(
-                                    job.memory(),
-                                    exchange,
-                                    catalog,
-                                    rows.view(),
-                                    Terms.of(planned, rows, bindings, login.roleIn(catalog), Catalog.DEFAULT_PATH),
-                                    condition -> Constants.fixViewFilter(
-                                            scan.where(condition).filter(), bindings));
-                        })));
+        return job.evaluate(() -> Subscribing.plan(
+                        Sql.parse("SUBSCRIBE " + plain.quoted()).getFirst(), catalog, login))
+                .thenCompose(planned -> Subscribing.answerCalls(job, cluster, login, planned, List.of())
+                        .thenCompose(bindings ->
+                                job.offload(() -> ofPlainView(job.memory(), exchange, planned, bindings, login))));
     }
 
-    private static Planned plan(QualifiedName plain, Catalog catalog, User user) {
-        Environment environment = new Environment(catalog, SystemCatalog.OBJECTS, () -> 0).as(user.roleIn(catalog));
-        return Planned.of(
-                        catalog,
-                        null,
-                        null,
-                        Sql.bind(Sql.parse("SUBSCRIBE " + plain.quoted()).getFirst(), environment, List.of()),
-                        _ -> true)
-                .allowedFor(user);
+    private static ViewRequest ofPlainView(
+            Claim memory, Exchange exchange, Planned planned, Bindings bindings, User user) {
+        Catalog catalog = planned.catalog();
+        Bound.Subscribe rows = (Bound.Subscribe) planned.prepared().statement();
+        Terms terms = Terms.of(planned, rows, bindings, user.roleIn(catalog), Catalog.DEFAULT_PATH);
+        Bound.Shown shown = rows.shown();
+        if (shown != null) {
+            return read(
+                    memory,
+                    exchange,
+                    catalog,
+                    rows.view(),
+                    terms,
+                    condition -> Constants.fixViewFilter(
+                            shown.rows().where(condition).filter(), bindings));
+        }
+        ViewRequest asked = read(memory, exchange, catalog, rows.view(), terms, UnaryOperator.identity());
+        Bound.Select all = Check.notNull(rows.query(), "a plain view's query");
+        Plan plan = asked.filter.equals(Exprs.TRUE) ? all.plan() : new Plan.Filter(all.plan(), asked.filter);
+        LiveQuery live =
+                LiveQuery.of(new Bound.Select(all.columns(), plan, all.order(), all.offset(), all.limit()), bindings);
+        return new ViewRequest(catalog, rows.view(), Exprs.TRUE, live, terms, asked.settings, asked.after);
     }
 
-    /** A request has no session, so settings are those that the user's would start with. */
-    private static CompletableFuture<Bindings> answerCalls(Job job, Cluster cluster, User user, Planned planned) {
-        long now = cluster.env().wallMicros();
-        Caller caller = new Caller(
-                cluster,
-                user,
-                user.settings(Map.of(Setting.ROLE.sqlName(), Setting.ROLE.initial()), planned::catalog),
-                () -> {
-                    throw SqlException.unsupported("over HTTP, a view that asks about its transaction");
-                },
-                () -> now,
-                null);
-        List<Datum> results = new ArrayList<>();
-        Bindings bindings = new Bindings(results, now);
-        Iterator<SessionCall> calls = planned.prepared().sessionCalls().iterator();
-        return Futures.repeat(() -> calls.hasNext()
-                        ? SystemFunctions.call(caller, job, calls.next(), bindings)
-                                .thenApply(results::add)
-                        : Futures.stop())
-                .thenApply(_ -> bindings);
+    /** As a subscription that resumes from there, if that is not null. */
+    FeedRequest toFeed(Cluster cluster, @Nullable Frontier from) {
+        Manner manner = Manner.of(settings, cluster);
+        return live == null
+                ? FeedRequest.ofView(cluster, view, filter, terms, manner, from)
+                : FeedRequest.ofLive(cluster, catalog, List.of(live), false, terms, manner, from);
     }
 
     /** @param toFilter turns a condition on the rows that are shown into one on those that are stored */
@@ -160,9 +144,10 @@ record ViewRequest(
         String after = lastEvent.isBlank() ? settings.getOrDefault(AFTER, "") : lastEvent;
         settings.remove(AFTER);
         return Exchange.wellFormed(() -> new ViewRequest(
-                catalog.version(),
+                catalog,
                 view,
                 toFilter.apply(Exprs.and(conditions)),
+                null,
                 terms,
                 new Settings(settings, source -> catalog.sources().contains(source)),
                 Events.frontierOf(after)));

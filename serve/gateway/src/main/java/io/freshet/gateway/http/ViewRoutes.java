@@ -10,33 +10,29 @@ import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.net.Output;
 import io.freshet.gateway.rows.ComputedRows;
 import io.freshet.gateway.rows.RowCursor;
-import io.freshet.gateway.subscribe.Feed;
-import io.freshet.gateway.subscribe.FeedWriter;
+import io.freshet.gateway.subscribe.FeedRequest;
 import io.freshet.gateway.subscribe.Feeds;
 import io.freshet.gateway.subscribe.Lag;
 import io.freshet.gateway.subscribe.Projection;
 import io.freshet.gateway.subscribe.Terms;
-import io.freshet.mirror.SubscriptionRequest;
 import io.freshet.mirror.ViewRows;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.JsonRows;
 import io.freshet.plan.NameSearch;
 import io.freshet.plan.ViewDef;
 import io.netty.buffer.ByteBufUtil;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /** {@code /views/NAME} and {@code /views/NAME/changes}. */
 final class ViewRoutes {
     private final Cluster cluster;
     private final Feeds feeds;
 
-    private record Contents(ViewDef view, Terms terms, ViewRows rows) {
+    private record Contents(List<ViewDef> views, Terms terms, ViewRows rows) {
         List<RowBatch> shown() {
             return terms.outputs() == null
                     ? rows.rows()
-                    : new Projection(view.columns().size(), terms.outputs()).lazily(rows.rows());
+                    : new Projection(views.getFirst().columns().size(), terms.outputs()).lazily(rows.rows());
         }
     }
 
@@ -57,6 +53,14 @@ final class ViewRoutes {
         return cluster.withCurrentCatalog(
                         job,
                         () -> request(job, exchange, name, user).thenCompose(request -> {
+                            if (request.live() != null) {
+                                FeedRequest live = request.toFeed(cluster, null);
+                                return feeds.first(job, user, live)
+                                        .thenApply(update -> new Contents(
+                                                live.views(),
+                                                request.terms(),
+                                                new ViewRows(update.moment(), update.changes(), update.heapBytes())));
+                            }
                             CompletableFuture<ViewRows> read = cluster.stoppedReads()
                                     .watch(
                                             request.view(),
@@ -76,10 +80,10 @@ final class ViewRoutes {
     }
 
     private Contents contents(ViewRequest request, ViewRows rows) {
-        if (!rows.moment().isNamedBy(request.catalogVersion())) {
+        if (!rows.moment().isNamedBy(request.catalog().version())) {
             throw Cluster.namesChanged();
         }
-        return new Contents(request.view(), request.terms(), cluster.unlessFuture(request.view(), rows));
+        return new Contents(List.of(request.view()), request.terms(), cluster.unlessFuture(request.view(), rows));
     }
 
     private CompletableFuture<Done> send(Job job, Exchange exchange, Contents contents, User user) {
@@ -108,48 +112,20 @@ final class ViewRoutes {
     private StringBuilder describe(Contents contents, User user) {
         Moment moment = contents.rows.moment();
         StringBuilder text = Json.open(
-                contents.terms.viewpoint().shown(cluster.history().shown(moment.frontier(), contents.view)),
+                contents.terms.viewpoint().shown(cluster.history().shown(moment.frontier(), contents.views)),
                 new StringBuilder());
         text.append(",\"lag_ms\":").append(cluster.controller().lagMillis(moment));
-        Lag.ifStalled(cluster, user, contents.view, moment)
+        Lag.ifStalled(cluster, user, contents.views.getFirst(), moment)
                 .ifPresent(lag -> JsonText.appendString(lag.waitingFor(), text.append(",\"waiting_for\":")));
         return text;
     }
 
-    /** A request has no session to end, so the stream lasts only while {@code login} would still let it in. */
-    CompletableFuture<Done> follow(Job job, Exchange exchange, String name, User user, Consumer<Catalog> login) {
+    CompletableFuture<Done> follow(Job job, Exchange exchange, String name, Visitor visitor) {
         return cluster.withCurrentCatalog(
                         job,
-                        () -> request(job, exchange, name, user).thenCompose(request -> {
-                            SubscriptionRequest subscription = new SubscriptionRequest(
-                                    request.view(),
-                                    request.filter(),
-                                    request.terms().resumed(request.after(), request.view(), cluster),
-                                    cluster.atLeast(
-                                            request.terms().premises(), cluster.minFrontier(request.settings())),
-                                    request.settings().progressInterval());
-                            CompletableFuture<Feed> opened = feeds.open(
-                                    job, user, login, subscription, request.terms(), request.after(), lag -> {
-                                        if (exchange.hasBegun()) {
-                                            exchange.body().write(Events.lag(lag));
-                                            exchange.body().flush();
-                                        }
-                                    });
-                            return cluster.failingRows().name(job, user, List.of(request.view()), opened);
-                        }))
-                .thenCompose(feed -> stream(job, exchange, feed));
-    }
-
-    private static CompletableFuture<Done> stream(Job job, Exchange exchange, Feed feed) {
-        Output body = exchange.begin(Events.CONTENT_TYPE);
-        exchange.flushHeaders();
-        Events events = new Events(feed);
-        return FeedWriter.stream(job, feed, events, body).exceptionallyCompose(failure -> {
-            if (events.isCutShort()) {
-                return exchange.fail(HttpFailure.of(failure));
-            }
-            body.write(Events.error(HttpFailure.of(failure)));
-            return exchange.end();
-        });
+                        () -> request(job, exchange, name, visitor.user())
+                                .thenCompose(request -> Events.open(
+                                        job, exchange, feeds, visitor, request.toFeed(cluster, request.after()))))
+                .thenCompose(feed -> Events.stream(job, exchange, feed, new Events(feed)));
     }
 }

@@ -16,6 +16,7 @@ import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.copy.CopyEncoder;
 import io.freshet.gateway.copy.CopyOptionsParser;
+import io.freshet.gateway.live.LiveQuery;
 import io.freshet.gateway.query.Answer;
 import io.freshet.gateway.query.CatchingUp;
 import io.freshet.gateway.query.Constants;
@@ -30,20 +31,21 @@ import io.freshet.gateway.statement.OpenQuery;
 import io.freshet.gateway.statement.Planned;
 import io.freshet.gateway.statement.Shape;
 import io.freshet.gateway.subscribe.Feed;
+import io.freshet.gateway.subscribe.FeedRequest;
 import io.freshet.gateway.subscribe.FeedRows;
 import io.freshet.gateway.subscribe.FeedWriter;
 import io.freshet.gateway.subscribe.Lag;
+import io.freshet.gateway.subscribe.Manner;
 import io.freshet.gateway.subscribe.Terms;
 import io.freshet.gateway.system.SystemCatalog;
 import io.freshet.gateway.system.SystemFunctions;
 import io.freshet.gateway.transaction.Transaction;
 import io.freshet.gateway.wire.Formats;
-import io.freshet.mirror.SubscriptionRequest;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
+import io.freshet.plan.Plan;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.bound.Bound;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -241,51 +243,49 @@ final class Reads {
         return session.cluster.failingRows().name(job, session.caller.user(), views, read);
     }
 
-    private record Opening(Terms terms, @Nullable Frontier after, SubscriptionRequest request) {}
-
     private CompletableFuture<Feed> subscribe(Job job, Planned planned, Bound.Subscribe statement, Bindings bindings) {
-        if (!session.transactions.current().isStored(statement.view())) {
-            throw new SqlException(
-                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "materialized view \"" + statement.view().name()
-                            + "\" can be subscribed to once the transaction that creates it has committed");
+        Plan read = statement.query() == null
+                ? statement.view().scan()
+                : statement.query().plan();
+        for (Plan.ViewScan scan : read.find(Plan.ViewScan.class)) {
+            if (!session.transactions
+                    .current()
+                    .isStored(planned.catalog().view(scan.viewId()).orElse(statement.view()))) {
+                throw new SqlException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "materialized view \"" + scan.name()
+                                + "\" can be subscribed to once the transaction that creates it has committed");
+            }
         }
         session.transactions.current().noteStream("a subscription");
-        Frontier atLeast = session.cluster.atLeast(
-                planned.prepared().lookups().premises(), session.cluster.minFrontier(session.settings));
-        Duration progress = session.settings.progressInterval();
+        Manner manner = Manner.of(session.settings, session.cluster);
         User user = session.caller.user();
         long role = user.roleIn(planned.catalog());
         List<String> path = user.searchPath(planned.catalog(), session.settings);
         return job.evaluate(() -> {
                     Terms terms = Terms.of(planned, statement, bindings, role, path);
                     Frontier after = after(statement.after(), bindings);
-                    return new Opening(
-                            terms,
-                            after,
-                            new SubscriptionRequest(
+                    return statement.query() != null && statement.isLive()
+                            ? FeedRequest.ofLive(
+                                    session.cluster,
+                                    planned.catalog(),
+                                    List.of(LiveQuery.of(statement.query(), bindings)),
+                                    false,
+                                    terms,
+                                    manner,
+                                    after)
+                            : FeedRequest.ofView(
+                                    session.cluster,
                                     statement.view(),
                                     Constants.fixViewFilter(statement.filter(), bindings),
-                                    terms.resumed(after, statement.view(), session.cluster),
-                                    atLeast,
-                                    progress));
+                                    terms,
+                                    manner,
+                                    after);
                 })
-                .thenCompose(opening -> namingRows(
-                        job,
-                        List.of(statement.view()),
-                        session.server
-                                .feeds()
-                                .open(
-                                        job,
-                                        session.caller.user(),
-                                        _ -> {},
-                                        opening.request,
-                                        opening.terms,
-                                        opening.after,
-                                        lag -> {
-                                            session.notice(lag.message());
-                                            session.output.flush();
-                                        })));
+                .thenCompose(request -> session.server.feeds().open(job, user, _ -> {}, request, lag -> {
+                    session.notice(lag.message());
+                    session.output.flush();
+                }));
     }
 
     private static @Nullable Frontier after(@Nullable Expr after, Bindings bindings) {
@@ -310,7 +310,7 @@ final class Reads {
                             encoder.begin(session.output.buffer());
                             return namingRows(
                                             job,
-                                            List.of(subscribe.view()),
+                                            feed.views(),
                                             FeedWriter.stream(
                                                     job,
                                                     feed,

@@ -32,7 +32,13 @@ public enum Setting {
      */
     DEFAULT_READ_ONLY("default_transaction_read_only", "off", true, Values::bool),
     EXTRA_FLOAT_DIGITS("extra_float_digits", "1", false, Values::extraFloatDigits),
+    /**
+     * A subscriber then sees a row that came and went while it was away or slow. It is off since such a subscriber can't catch up by
+     * merging, and must leave if it falls behind the history. Turn it on for alarms and audits. See journal/live-queries.md.
+     */
+    EVERY_STEP("freshet.every_step", "off", false, Values::bool),
     FRONTIER("freshet.frontier", "", true, null),
+    FRONTIER_ON_ROWS("freshet.frontier_on_rows", "on", false, Values::bool),
     LAG_MS("freshet.lag_ms", "", true, null),
     LAST_COMMIT("freshet.last_commit", "", true, null),
     MIN_FRONTIER("freshet.min_frontier", "", false, text -> Frontier.parse(text).toString()),

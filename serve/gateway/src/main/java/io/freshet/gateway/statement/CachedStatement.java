@@ -133,6 +133,7 @@ public final class CachedStatement {
                     Statement.CopyIn _,
                     Statement.CopyOut _,
                     Statement.Subscribe _,
+                    Statement.SubscribeQuery _,
                     Statement.Refresh _,
                     Statement.ExplainView _,
                     Statement.ExplainQuery _,

@@ -206,7 +206,11 @@ public final class CallUses {
                 yield all;
             }
             case Bound.Subscribe subscribe ->
-                Stream.concat(Stream.of(subscribe.filter()), Stream.ofNullable(subscribe.after()))
+                Stream.concat(
+                                subscribe.query() == null
+                                        ? Stream.of(subscribe.filter())
+                                        : subscribe.computed().stream(),
+                                Stream.ofNullable(subscribe.after()))
                         .toList();
             case Bound.Modify modify ->
                 modify.writes().stream().flatMap(CallUses::expressions).toList();

@@ -25,7 +25,11 @@ record Needs(Lookups lookups) {
     private Stream<Need> of(Bound statement) {
         return switch (statement) {
             case Bound.Select select -> of(select.plan());
-            case Bound.Subscribe subscribe -> of(subscribe.view().scan());
+            case Bound.Subscribe subscribe ->
+                of(
+                        subscribe.query() == null
+                                ? subscribe.view().scan()
+                                : subscribe.query().plan());
             case Bound.Refresh(ViewDef view) -> of(view.scan());
             case Bound.Modify modify -> modify.writes().stream().flatMap(this::of);
             case Bound.ModifyEach modify -> Stream.concat(of(modify.rows()), of(modify.write()));

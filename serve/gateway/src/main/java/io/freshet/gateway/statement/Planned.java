@@ -104,7 +104,9 @@ public record Planned(
             case Bound other -> other;
         };
         if (rows instanceof Bound.Subscribe subscribe) {
-            return subscribe.view().sources();
+            return subscribe.query() == null
+                    ? subscribe.view().sources()
+                    : catalog.sourcesOf(subscribe.query().plan());
         }
         return compiled == null
                 ? List.of()

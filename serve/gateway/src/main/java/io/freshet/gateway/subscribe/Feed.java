@@ -15,7 +15,6 @@ import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.limit.SharedClaim;
 import io.freshet.mirror.Mirror;
 import io.freshet.mirror.Subscription;
-import io.freshet.mirror.SubscriptionRequest;
 import io.freshet.mirror.Update;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
@@ -28,6 +27,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +49,13 @@ public final class Feed implements AutoCloseable {
     private final LongConsumer deliveries;
     private final User user;
     private final Consumer<Catalog> permission;
+    private final List<ViewDef> views;
+
+    /** The one whose rows it gives. */
     private final ViewDef view;
+
+    private final boolean frontierOnRows;
+    private final boolean isLive;
     private final @Nullable Projection projection;
     private final Terms terms;
     private final Consumer<Lag> onLag;
@@ -109,9 +115,8 @@ public final class Feed implements AutoCloseable {
             Cluster cluster,
             User user,
             Consumer<Catalog> permission,
-            Terms terms,
-            SubscriptionRequest request,
-            @Nullable Frontier after,
+            FeedRequest request,
+            Function<Runnable, Subscription> subscribe,
             Consumer<Lag> onLag,
             Consumer<Feed> onReady,
             Consumer<Feed> onClose) {
@@ -119,21 +124,27 @@ public final class Feed implements AutoCloseable {
         this.deliveries = Stage.DELIVERY.recorder(cluster.env());
         this.user = user;
         this.permission = permission;
-        this.view = request.view();
+        this.views = request.views();
+        this.view = views.getFirst();
+        this.terms = request.terms();
+        this.frontierOnRows = request.manner().frontierOnRows();
+        this.isLive = request.source() instanceof FeedRequest.Live;
         this.projection =
                 terms.outputs() == null ? null : new Projection(view.columns().size(), terms.outputs());
-        this.terms = terms;
-        this.undated = request.after();
-        this.after = after;
+        this.undated = request.source().after();
+        this.after = request.after();
         this.onLag = onLag;
         this.onReady = onReady;
         this.onClose = onClose;
         this.openedAt = cluster.env().nanoTime();
         this.noticedAt = openedAt - NOTICE_GAP_NANOS;
         this.spokeAt = noticedAt;
-        this.speaksEachSecond = request.progressInterval().toNanos() < OVERDUE_NANOS;
-        this.subscription = cluster.mirror().subscribe(request, () -> onReady.accept(this));
-        var _ = cluster.stoppedReads().watch(view, begun).exceptionally(refusal -> {
+        this.speaksEachSecond = request.manner().progressInterval().toNanos() < OVERDUE_NANOS;
+        this.subscription = subscribe.apply(() -> onReady.accept(this));
+        for (ViewDef each : views) {
+            var _ = cluster.stoppedReads().watch(each, begun);
+        }
+        var _ = begun.exceptionally(refusal -> {
             end(Futures.toError(refusal).toException());
             return Done.DONE;
         });
@@ -150,14 +161,22 @@ public final class Feed implements AutoCloseable {
 
     /** The update's frontier as the client gets it. Any thread may ask. */
     public Frontier frontierOf(Update update) {
-        return terms.viewpoint().shown(cluster.history().shown(update.moment().frontier(), view));
+        return terms.viewpoint().shown(cluster.history().shown(update.moment().frontier(), views));
     }
 
     /** Tells a format of this feed from the same one of feeds that write other frontiers. */
     public Object keyOf(Object format) {
-        return terms.viewpoint().entry().sources().isEmpty()
+        return terms.viewpoint().entry().sources().isEmpty() && frontierOnRows
                 ? format
-                : List.of(format, terms.viewpoint().entry());
+                : List.of(format, terms.viewpoint().entry(), frontierOnRows);
+    }
+
+    boolean hasFrontierOnRows() {
+        return frontierOnRows;
+    }
+
+    public List<ViewDef> views() {
+        return views;
     }
 
     /**
@@ -251,10 +270,11 @@ public final class Feed implements AutoCloseable {
             awaitsCatalog = isOpen
                     && Mirror.isOfViewGone(e.error())
                     && terms.holdIn(cluster.catalog())
-                    && cluster.catalog()
-                            .viewOfRelation(view.relation())
-                            .filter(present -> present.id() == view.id())
-                            .isPresent();
+                    && views.stream()
+                            .allMatch(each -> cluster.catalog()
+                                    .viewOfRelation(each.relation())
+                                    .filter(present -> present.id() == each.id())
+                                    .isPresent());
             failure = awaitsCatalog ? null : explained(e);
             return null;
         }
@@ -269,7 +289,7 @@ public final class Feed implements AutoCloseable {
         return isBoundToWhatIsGone(e) && terms.areNamedIn(cluster.catalog())
                 ? new SqlException(
                         SqlState.SNAPSHOT_TOO_OLD, "view \"" + view.name() + "\" has been made again: subscribe afresh")
-                : cluster.failingRows().concealed(e, user, List.of(view));
+                : cluster.failingRows().concealed(e, user, views);
     }
 
     private @Nullable Update next() {
@@ -326,7 +346,7 @@ public final class Feed implements AutoCloseable {
             permission.accept(catalog);
             if (after != null && delivered == null) {
                 // The catalog that let it resume may have been from before a restart.
-                var _ = cluster.history().resumed(after.without(Frontier.VIEWPOINT), view);
+                var _ = cluster.history().resumed(after.without(Frontier.VIEWPOINT), views);
             }
             allowedAtVersion = catalog.version();
             if (isSuspended) {
@@ -338,7 +358,9 @@ public final class Feed implements AutoCloseable {
 
     private void checkTime(@Nullable Moment shown) {
         if (shown != null) {
-            cluster.controller().refuseFutureUpdate(view, shown);
+            for (ViewDef each : views) {
+                cluster.controller().refuseFutureUpdate(each, shown);
+            }
         }
     }
 
@@ -377,7 +399,7 @@ public final class Feed implements AutoCloseable {
                 ? suspension(now)
                 : latest != null && subscription.isSlowed()
                         ? Optional.of(Lag.ofSlowed(cluster, view, latest))
-                        : latest != null ? Lag.ifStalled(cluster, user, view, latest) : leastLag(now);
+                        : latest != null ? ifStalled(latest) : leastLag(now);
         if (lag.isPresent()) {
             owesSilence |= isUntold && delivered == null;
             isUntold = false;
@@ -401,6 +423,12 @@ public final class Feed implements AutoCloseable {
             first = new Update(delivered, List.of());
             wakeReader();
         }
+    }
+
+    private Optional<Lag> ifStalled(Moment latest) {
+        return isLive
+                ? Lag.ifLiveQueryStalled(cluster, user, views, latest)
+                : Lag.ifStalled(cluster, user, view, latest);
     }
 
     private Optional<Lag> suspension(long now) {

@@ -144,7 +144,7 @@ public final class FeedWriter {
     /** Null if it must be computed on another thread first. */
     private @Nullable Piece encoded(Update update) {
         int index = nextPiece;
-        if (update.isStreamed()) {
+        if (format.isHeavy(update)) {
             return computed.poll(() -> new Piece(format.encode(update, index)));
         }
         return update.encoding(format.key(), EncodedUpdate::new).get(index, () -> format.encode(update, index));

@@ -1,12 +1,13 @@
 package io.freshet.gateway.subscribe;
 
-import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
-import io.freshet.mirror.SubscriptionRequest;
+import io.freshet.gateway.live.LiveQueries;
+import io.freshet.mirror.Subscription;
+import io.freshet.mirror.Update;
 import io.freshet.plan.Catalog;
 import io.freshet.runtime.Env;
 import java.time.Duration;
@@ -18,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
 /** The subscriptions of one loop. One timer watches the lag and the privileges of them all. */
 public final class Feeds {
@@ -37,6 +38,7 @@ public final class Feeds {
     private record Woken(Feed feed, long nanos) {}
 
     private final Cluster cluster;
+    private final LiveQueries live;
     private final Queue<Woken> woken = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean delivering = new AtomicBoolean();
     private final Set<Feed> open = new LinkedHashSet<>();
@@ -44,7 +46,8 @@ public final class Feeds {
     /** When the last slice ended with feeds still waiting, or 0 if it left none. */
     private long yieldedAt;
 
-    public Feeds(Cluster cluster) {
+    public Feeds(Cluster cluster, LiveQueries live) {
+        this.live = live;
         this.cluster = cluster;
         Env env = cluster.env();
         env.execute(() -> env.every(LAG_CHECK_PERIOD, () -> List.copyOf(open).forEach(Feed::review)));
@@ -53,23 +56,21 @@ public final class Feeds {
     /**
      * Subscribes. A view that is gone, or a frontier that can't be resumed, nearly always fails the future, which lets
      * the caller refresh a stale catalog or choose an HTTP status. Otherwise the feed itself reports it.
-     * @param after the client's frontier, as it was shown
+     *
      * @param login throws if the catalog no longer lets the client in
      * @param onLag told once a second while the view is stalled and the client is waiting for it
      */
     public CompletableFuture<Feed> open(
-            Job job,
-            User user,
-            Consumer<Catalog> login,
-            SubscriptionRequest request,
-            Terms terms,
-            @Nullable Frontier after,
-            Consumer<Lag> onLag) {
+            Job job, User user, Consumer<Catalog> login, FeedRequest request, Consumer<Lag> onLag) {
         Consumer<Catalog> permission = catalog -> {
-            terms.check(catalog, user);
+            request.terms().check(catalog, user);
             login.accept(catalog);
         };
-        Feed feed = new Feed(cluster, user, permission, terms, request, after, onLag, this::wake, this::forget);
+        Function<Runnable, Subscription> subscribe = onReady -> switch (request.source()) {
+            case FeedRequest.Steps steps -> cluster.mirror().subscribe(steps.request(), onReady);
+            case FeedRequest.Live queries -> live.open(queries.request(), onReady);
+        };
+        Feed feed = new Feed(cluster, user, permission, request, subscribe, onLag, this::wake, this::forget);
         open.add(feed);
         cluster.meters().subscriptions().incrementAndGet();
         CompletableFuture<Feed> opened = Futures.attempt(() -> feed.awaitFirst(job, FIRST_UPDATE_GRACE))
@@ -80,11 +81,24 @@ public final class Feeds {
                     }
                     return feed;
                 });
-        return Futures.andFinally(opened, () -> {
+        return cluster.failingRows().name(job, user, request.views(), Futures.andFinally(opened, () -> {
             if (opened.isCompletedExceptionally()) {
                 feed.close();
             }
-        });
+        }));
+    }
+
+    /** Gives the first update of a subscription, however long that takes, and ends it. */
+    public CompletableFuture<Update> first(Job job, User user, FeedRequest request) {
+        return open(job, user, _ -> {}, request, _ -> {})
+                .thenCompose(feed -> Futures.andFinally(Futures.attempt(() -> next(job, feed)), feed::close));
+    }
+
+    private static CompletableFuture<Update> next(Job job, Feed feed) {
+        Update update = feed.poll();
+        return update != null
+                ? CompletableFuture.completedFuture(update)
+                : feed.await(job).thenCompose(_ -> next(job, feed));
     }
 
     /** Has the loop attend to a feed soon. Any thread may call it. */

@@ -4,6 +4,7 @@ import io.freshet.core.Moment;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.plan.ViewDef;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,21 @@ public record Lag(String view, long millis, boolean isLowerBound, String waiting
     public static Optional<Lag> ifStalled(Cluster cluster, User user, ViewDef view, Moment published) {
         long millis = cluster.controller().lagMillis(published);
         return millis > Cluster.STALLED_MILLIS ? of(cluster, user, view, published, millis) : Optional.empty();
+    }
+
+    /** It may also wait for a table, or for a moment that has all its sources. */
+    static Optional<Lag> ifLiveQueryStalled(Cluster cluster, User user, List<ViewDef> views, Moment reached) {
+        long millis = cluster.controller().lagMillis(reached);
+        return millis <= Cluster.STALLED_MILLIS
+                ? Optional.empty()
+                : views.stream()
+                        .flatMap(view -> of(cluster, user, view, reached.restrict(view.sources()), millis).stream())
+                        .findFirst()
+                        .or(() -> Optional.of(new Lag(
+                                views.getFirst().name(),
+                                millis,
+                                true,
+                                "a moment at which all that the live query reads can be read")));
     }
 
     static Lag ofSlowed(Cluster cluster, ViewDef view, Moment served) {

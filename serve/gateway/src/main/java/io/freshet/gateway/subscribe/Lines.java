@@ -58,7 +58,10 @@ final class Lines {
         }
         if (piece < update.changes().size()) {
             for (RowBatch.Cursor change = update.changes().get(piece).cursor(); change.next(); ) {
-                line.clear().addBytes(frontierText).addWord(change.diff());
+                (feed.hasFrontierOnRows()
+                                ? line.clear().addBytes(frontierText)
+                                : line.clear().addNull())
+                        .addWord(change.diff());
                 visitor.accept(line.addEncoded(change.data(), change.offset(), change.length()));
             }
         }

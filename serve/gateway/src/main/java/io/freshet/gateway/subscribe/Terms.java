@@ -40,6 +40,35 @@ public record Terms(
     /** It computes constants, so call it where that may take long. */
     public static Terms of(
             Planned planned, Bound.Subscribe statement, Bindings bindings, long role, List<String> searchPath) {
+        return of(planned, statement, bindings, role + " " + searchPath, statement.isLive());
+    }
+
+    /** The same for a subscription to a query that is served as a live one, even if it is only a filter. */
+    public static Terms ofLive(
+            Planned planned, Bound.Subscribe statement, Bindings bindings, long role, List<String> searchPath) {
+        return of(planned, statement, bindings, role + " " + searchPath, true);
+    }
+
+    /** Those of live queries that advance together. They have no columns in common. */
+    public static Terms together(List<Terms> parts) {
+        return new Terms(
+                parts.stream()
+                        .flatMap(part -> part.premises.stream())
+                        .distinct()
+                        .toList(),
+                parts.stream().flatMap(part -> part.needs.stream()).distinct().toList(),
+                parts.stream()
+                        .map(Terms::heirs)
+                        .filter(heirs -> !heirs.isEmpty())
+                        .findFirst()
+                        .orElse(Map.of()),
+                List.of(),
+                null,
+                Viewpoint.together(parts.stream().map(Terms::viewpoint).toList()));
+    }
+
+    private static Terms of(
+            Planned planned, Bound.Subscribe statement, Bindings bindings, String asker, boolean isLive) {
         return new Terms(
                 planned.prepared().lookups().premises(),
                 planned.needs().stream()
@@ -48,12 +77,12 @@ public record Terms(
                         .toList(),
                 planned.prepared().lookups().inlines() ? new Trades(planned.catalog()).heirs() : Map.of(),
                 statement.rowColumns(),
-                statement.shown() == null
+                statement.shown() == null || isLive
                         ? null
                         : statement.shown().rows().outputs().stream()
                                 .map(output -> Constants.fix(output, bindings))
                                 .toList(),
-                Viewpoint.of(planned, statement, bindings, role + " " + searchPath));
+                Viewpoint.of(planned, statement, bindings, asker, isLive));
     }
 
     /** For a materialized view under its full name. */
@@ -131,8 +160,9 @@ public record Terms(
      *
      * @throws SqlException 72000 if the client may have other rows there than these terms give
      */
-    public @Nullable Frontier resumed(@Nullable Frontier shown, ViewDef view, Cluster cluster) {
-        Frontier after = cluster.history().resumed(viewpoint.resumed(shown), view);
+    @Nullable
+    Frontier resumed(@Nullable Frontier shown, List<ViewDef> views, Cluster cluster) {
+        Frontier after = cluster.history().resumed(viewpoint.resumed(shown), views);
         Catalog catalog = cluster.catalog();
         for (Premise premise : premises) {
             if (after != null

@@ -27,4 +27,14 @@ public interface UpdateFormat {
 
     /** Hears that its stream has ended with only some pieces of an update written. */
     default void onCutShort() {}
+
+    /** Whether it has heard that. Only formats that must not be followed by an error then need to say. */
+    default boolean isCutShort() {
+        return false;
+    }
+
+    /** Whether the update is to be encoded off the loop, and for this reader alone. */
+    default boolean isHeavy(Update update) {
+        return update.isStreamed();
+    }
 }

@@ -7,20 +7,25 @@ import io.freshet.core.Frontier;
 import io.freshet.core.Hashing;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.core.codec.Codec;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.expr.Expr;
 import io.freshet.expr.eval.Bindings;
+import io.freshet.expr.eval.Evaluator;
 import io.freshet.expr.function.HostedCalls;
 import io.freshet.expr.value.EarlierZones;
 import io.freshet.gateway.statement.Planned;
+import io.freshet.gateway.system.ClaimFunctions;
 import io.freshet.gateway.system.SystemFunctions;
 import io.freshet.plan.Catalog;
+import io.freshet.plan.Plan;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.SessionCall;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +55,12 @@ public final class Viewpoint {
             "pg_backend_pid",
             "pg_is_in_recovery",
             "pg_client_encoding",
-            "getdatabaseencoding");
+            "getdatabaseencoding",
+            ClaimFunctions.CLAIM,
+            ClaimFunctions.CLAIM_VALUES,
+            ClaimFunctions.CLAIMS);
+
+    private static final Codec<Plan> PLANS = Codec.of(Plan.class);
 
     private final Frontier entry;
     private final ToLongFunction<Catalog> surroundings;
@@ -64,13 +74,26 @@ public final class Viewpoint {
 
     /**
      * @param asker the role and search path for which the catalog's functions answer
+     * @param isLive whether it is served as a live query. The client's rows are then told from others by the whole query and its parameters.
      * @throws SqlException 0A000 if the rows would change with no change of the view or the catalog
      */
-    static Viewpoint of(Planned planned, Bound.Subscribe statement, Bindings bindings, String asker) {
+    static Viewpoint of(Planned planned, Bound.Subscribe statement, Bindings bindings, String asker, boolean isLive) {
         List<Expr> parts = new ArrayList<>();
         statement.computed().forEach(expression -> collect(expression, parts));
         RowBuilder facts = new RowBuilder();
         statement.meanings().forEach(facts::addWord);
+        Bound.Select query = statement.query();
+        if (query != null && isLive) {
+            facts.addBytes(PLANS.encode(query.plan()))
+                    .addText(query.order() + " " + query.columns().size());
+            Stream.of(query.offset(), query.limit())
+                    .forEach(count -> Evaluator.compile(count).value(bindings).addTo(facts));
+        } else if (query != null) {
+            planned.prepared()
+                    .lookups()
+                    .premises()
+                    .forEach(premise -> premise.found().ifPresent(facts::addWord));
+        }
         if (statement.readsZone()) {
             facts.addText(planned.zone() + " " + planned.literalZone());
         }
@@ -81,15 +104,15 @@ public final class Viewpoint {
                 inquiries.add(HostedCalls.functionOf(call));
             } else if (part instanceof Expr.Param param && param.index() >= firstCall) {
                 SessionCall call = planned.prepared().sessionCalls().get(param.index() - firstCall);
+                requireSteady(call);
                 if (STEADY.contains(call.name())) {
                     bindings.parameters().get(param.index()).addTo(facts);
-                } else if (!call.readsCatalog()) {
-                    throw SqlException.unsupported(
-                            call.name() + "() in a subscription, or in a view that is read over HTTP");
                 } else if (!call.name().equals(SessionCall.CATALOG)) {
                     bindings.parameters().get(param.index()).addTo(facts);
                     inquiries.add(call.name());
                 }
+            } else if (part instanceof Expr.Param param && isLive) {
+                bindings.parameters().get(param.index()).addTo(facts);
             }
         }
         if (!inquiries.isEmpty()) {
@@ -107,12 +130,37 @@ public final class Viewpoint {
         if (expected != 0) {
             facts.addWord(expected);
         }
+        return new Viewpoint(entryOf(facts), surroundings, expected);
+    }
+
+    /** That of several subscriptions that advance together. */
+    static Viewpoint together(List<Viewpoint> parts) {
+        RowBuilder facts = new RowBuilder();
+        parts.forEach(part -> facts.addText(part.entry.toString()));
+        List<ToLongFunction<Catalog>> all =
+                parts.stream().map(part -> part.surroundings).toList();
         return new Viewpoint(
-                facts.length() == 0
-                        ? Frontier.EMPTY
-                        : Frontier.of(Frontier.VIEWPOINT, Hashing.hash(facts.toBytes()) >>> UNUSED_BITS),
-                surroundings,
-                expected);
+                entryOf(facts),
+                catalog -> all.stream()
+                        .mapToLong(each -> each.applyAsLong(catalog))
+                        .sum(),
+                parts.stream().mapToLong(part -> part.expected).sum());
+    }
+
+    private static Frontier entryOf(RowBuilder facts) {
+        return facts.length() == 0
+                ? Frontier.EMPTY
+                : Frontier.of(Frontier.VIEWPOINT, Hashing.hash(facts.toBytes()) >>> UNUSED_BITS);
+    }
+
+    /** Refuses a call whose result could change with no change of the view or the catalog. */
+    public static void requireSteady(SessionCall call) {
+        if (!STEADY.contains(call.name()) && !call.readsCatalog()) {
+            throw SqlException.unsupported((call.name().equals(SessionCall.ON_DEMAND)
+                            ? "a function of the session with an effect, or with a column as its argument,"
+                            : call.name() + "()")
+                    + " in a subscription, or in a view that is read over HTTP");
+        }
     }
 
     private static void collect(Expr expression, List<Expr> parts) {
@@ -162,7 +210,7 @@ public final class Viewpoint {
             throw new SqlException(
                     SqlState.SNAPSHOT_TOO_OLD,
                     "cannot resume after \"" + after
-                            + "\": it is not from a subscription with the same role, settings, functions and search path");
+                            + "\": it is not from a subscription with the same query, role, settings, functions and search path");
         }
         return after == null ? null : after.without(Frontier.VIEWPOINT);
     }

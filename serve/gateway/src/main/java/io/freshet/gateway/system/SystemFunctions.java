@@ -124,6 +124,7 @@ public final class SystemFunctions {
         Activities.defineFunctions();
         LockFunctions.defineAll();
         SourceFunctions.defineAll();
+        ClaimFunctions.defineAll();
         defineWaiting(PG_SLEEP, List.of(FLOAT8), TEXT, SystemFunctions::sleep);
     }
 
@@ -155,7 +156,7 @@ public final class SystemFunctions {
 
     static Optional<SessionFunction> signature(String schema, String name, int arguments) {
         return Optional.ofNullable(
-                        schema.equals(name.equals(SourceFunctions.WAIT_FOR) ? "freshet" : "pg_catalog")
+(ClaimFunctions.NAMES.contains(name) ? ClaimFunctions.areIn(schema) : schema.equals(name.equals(SourceFunctions.WAIT_FOR) ? "freshet" : "pg_catalog"))
                                         && !name.startsWith("$")
                                 ? FUNCTIONS.get(name + "/" + arguments)
                                 : null)

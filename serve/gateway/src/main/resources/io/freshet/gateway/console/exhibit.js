@@ -1,16 +1,20 @@
 // What a demo adds: a board of live panels, and buttons that set off faults.
 
-import { getJson, poll, Refusal, request, viewPath } from "./api.js";
+import { request } from "./api.js";
 import { byId, el, show } from "./dom.js";
 import { count, lagPill, viewLink } from "./format.js";
+import { LiveClient } from "./live.js";
 
 const MAX_BARS = 5;
 
 let exhibit;
 let views = [];
 
-/** The rows last read of each view on the board, or its refusal. They are polled, since a stream would hold a connection each. */
-let rowsOf = new Map();
+/** The panels of one client advance together, so those of stalled views wait on a second, and hold up no other. */
+const [fresh, stalled] = [0, 1].map(() => new LiveClient({ gateways: [new URL(".", location.href).href] }));
+
+/** For each view on the board, how it is watched, and its last result. */
+const watches = new Map();
 
 const panels = () => exhibit?.boards[Math.max(byId("board").selectedIndex, 0)]?.panels ?? [];
 
@@ -23,22 +27,46 @@ byId("drills").addEventListener("click", async ({ target }) => {
   }
 });
 
-poll(400, async () => {
-  const read = async ({ view }) => [
-    view,
-    await getJson(viewPath(view)).then(
-      ({ rows }) => rows,
-      (failure) => (failure instanceof Refusal ? failure : rowsOf.get(view)),
-    ),
-  ];
-  rowsOf = new Map(await Promise.all(panels().map(read)));
+byId("board").addEventListener("change", watchPanels);
+document.addEventListener("visibilitychange", watchPanels);
+
+const quoted = (name) => `"${name.replaceAll('"', '""')}"`;
+
+/** A browser has few connections to one site, so a page that is out of sight holds none. */
+function watchPanels() {
+  const wanted = document.hidden ? [] : panels();
+  for (const [view, { stop }] of watches) {
+    if (!wanted.some((panel) => panel.view === view)) {
+      stop();
+      watches.delete(view);
+    }
+  }
+  for (const { view, label_column, value_column } of wanted) {
+    const listed = views.find(({ name }) => name === view);
+    const client = listed?.waiting_for ? stalled : fresh;
+    const old = watches.get(view);
+    if (old?.client === client && !(listed && old.result.error)) continue;
+    old?.stop();
+    // One that was refused is watched afresh after the next state.
+    if (old?.client === client) {
+      old.client = undefined;
+      continue;
+    }
+    const sql = `SELECT ${quoted(label_column)} AS label, ${quoted(value_column)} AS value FROM ${quoted(view)}`;
+    const watch = { client, result: old?.result ?? {} };
+    watch.stop = client.watch({ sql }, (result) => {
+      watch.result = result;
+      showPanels();
+    });
+    watches.set(view, watch);
+  }
   showPanels();
-});
+}
 
 export function showExhibit(state) {
   ({ exhibit, views } = state);
   byId("exhibit").hidden = !exhibit;
-  if (!exhibit) return;
+  if (!exhibit) return watchPanels();
   show(byId("exhibit-title"), exhibit.title);
   show(
     byId("board"),
@@ -49,19 +77,19 @@ export function showExhibit(state) {
     exhibit.figures.map(({ label, value }) => el("span", {}, el("strong", {}, value), ` ${label}`)),
   );
   show(byId("drills"), exhibit.drills.map(drill));
-  showPanels();
+  watchPanels();
 }
 
 function showPanels() {
   show(byId("panels"), panels().map(panel));
 }
 
-function panel({ title, view, label_column, value_column }) {
+function panel({ title, view }) {
   const { lag_ms, waiting_for, sources = [] } = views.find(({ name }) => name === view) ?? {};
-  const read = rowsOf.get(view) ?? [];
-  const refusal = read instanceof Refusal ? read.message : undefined;
-  const sums = [...Map.groupBy(refusal ? [] : read, (row) => String(row[label_column]))]
-    .map(([label, rows]) => ({ label, sum: rows.reduce((sum, row) => sum + row[value_column], 0) }))
+  const { rows = [], error } = watches.get(view)?.result ?? {};
+  const refusal = error?.message;
+  const sums = [...Map.groupBy(rows, (row) => String(row.label))]
+    .map(([label, own]) => ({ label, sum: own.reduce((sum, row) => sum + row.value, 0) }))
     .sort((a, b) => b.sum - a.sum || a.label.localeCompare(b.label))
     .slice(0, MAX_BARS);
   const trouble = refusal ?? waiting_for;

@@ -9,6 +9,7 @@ import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.cluster.Meters;
 import io.freshet.gateway.cluster.TransactionIds;
 import io.freshet.gateway.limit.Throttle;
+import io.freshet.gateway.live.LiveQueries;
 import io.freshet.gateway.session.SqlServer;
 import io.freshet.gateway.subscribe.Feeds;
 import io.freshet.plan.Catalog;
@@ -66,7 +67,12 @@ final class SqlGateways {
                 new SinkAdmin(env, targets, new Endings(env, gateway.controller(), targets)));
         servers.put(
                 env.self().name(),
-                new SqlServer(cluster, new Feeds(cluster), USERS, new SessionDirectory(env), Optional.empty()));
+                new SqlServer(
+                        cluster,
+                        new Feeds(cluster, new LiveQueries(cluster)),
+                        USERS,
+                        new SessionDirectory(env),
+                        Optional.empty()));
     }
 
     /** Sends a statement until it succeeds, and gives its value. With a timeout, DDL could land unseen and then fail for good. */

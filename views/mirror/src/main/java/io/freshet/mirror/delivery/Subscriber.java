@@ -288,8 +288,8 @@ public final class Subscriber implements Subscription, Request {
             return;
         }
         slowedAt = moment;
-        if (update != null) {
-            send(update, moment, env.nanoTime());
+        if (update != null || request.steps() == SubscriptionRequest.Steps.TRACKED) {
+            send(update != null ? update : Mailbox.Entry.of(new Update(moment, List.of())), moment, env.nanoTime());
         }
     }
 

@@ -1,0 +1,125 @@
+package io.freshet.gateway.live;
+
+import io.freshet.core.Moment;
+import io.freshet.gateway.async.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One query of a board, or a subquery of that. It uses the series of what the query is, given its subqueries' present answers. */
+final class Binding {
+    private final LiveQueries hub;
+    private final Board board;
+    private final LiveQuery query;
+    private final Track track;
+    private final List<Subquery> subqueries;
+    private final List<Binding> inner;
+    private List<Answer> innerAnswers = List.of();
+    private @Nullable Series series;
+    private @Nullable Answer answer;
+    private @Nullable Moment fetchedFor;
+    private @Nullable CompletableFuture<Answer> fetched;
+
+    Binding(LiveQueries hub, Board board, LiveQuery query, Set<Track> tracks) {
+        this.hub = hub;
+        this.board = board;
+        this.query = query;
+        this.track = hub.trackOf(query, board.catalog());
+        this.subqueries = query.subqueries();
+        tracks.add(track);
+        this.inner = subqueries.stream()
+                .map(subquery -> new Binding(hub, board, subquery.rows(), tracks))
+                .toList();
+    }
+
+    /** The answers of these at a moment, or null if any is not at hand yet. The board will then be told to look again. */
+    static @Nullable List<Answer> answersAt(List<Binding> bindings, Moment moment) {
+        List<Answer> answers = new ArrayList<>(bindings.size());
+        for (Binding binding : bindings) {
+            Answer found = binding.answerAt(moment);
+            if (found != null) {
+                answers.add(found);
+            }
+        }
+        return answers.size() == bindings.size() ? answers : null;
+    }
+
+    private @Nullable Answer answerAt(Moment moment) {
+        List<Answer> given = inner.isEmpty() ? List.of() : answersAt(inner, moment);
+        if (given == null) {
+            return null;
+        }
+        Series own = seriesFor(given);
+        answer = switch (own.at(moment)) {
+            case Series.Known known -> known.answer();
+            case Series.Later _ -> {
+                own.await(board);
+                yield null;
+            }
+            case Series.Skipped skipped ->
+                skipped.next() != null && board.movesOnTo(skipped.next(), track) ? null : fetch(own, moment);
+        };
+        return answer;
+    }
+
+    private Series seriesFor(List<Answer> given) {
+        Series old = series;
+        if (old != null && given.equals(innerAnswers)) {
+            return old;
+        }
+        Series next = hub.seriesOf(track, query.closed(subqueries, given));
+        innerAnswers = given;
+        if (!next.equals(old)) {
+            leaveSeries();
+            next.add(this);
+            series = next;
+            fetched = null;
+        }
+        return next;
+    }
+
+    private @Nullable Answer fetch(Series from, Moment moment) {
+        if (fetched == null || !moment.equals(fetchedFor)) {
+            fetched = from.fetch(moment);
+            fetchedFor = moment;
+            if (!fetched.isDone()) {
+                Futures.onDone(fetched, () -> hub.attend(board));
+            }
+        }
+        if (fetched.isCompletedExceptionally()) {
+            throw Futures.toError(fetched.exceptionNow()).toException();
+        }
+        return fetched.isDone() ? fetched.resultNow() : null;
+    }
+
+    /** Whether the answer that it last gave holds until its series says otherwise. */
+    boolean isSettled() {
+        boolean isSettled = series != null && answer != null && series.endsWith(answer);
+        for (int i = 0; isSettled && i < inner.size(); i++) {
+            isSettled = inner.get(i).isSettled();
+        }
+        return isSettled;
+    }
+
+    boolean isSlowed() {
+        return (series != null && series.isSlowed()) || inner.stream().anyMatch(Binding::isSlowed);
+    }
+
+    void onChanged() {
+        board.onChanged();
+    }
+
+    void close() {
+        leaveSeries();
+        inner.forEach(Binding::close);
+    }
+
+    private void leaveSeries() {
+        if (series != null) {
+            series.remove(this);
+            series = null;
+        }
+    }
+}
