@@ -138,6 +138,8 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [Watching 1,000 nodes from any gateway](console.md)
 - [What a subscriber had, besides a time](viewpoints.md)
 - [Passing a name on](passing-names.md)
+- [Finding a changed row's subscribers](indexed-filters.md)
+- [Live pages for 100,000 watchers](live-queries.md)
 
 ## CPU and memory
 

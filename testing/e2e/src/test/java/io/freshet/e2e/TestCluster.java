@@ -188,9 +188,12 @@ public final class TestCluster implements AutoCloseable {
     }
 
     /** Adds gateways until there are so many. */
-public void growGatewaysTo(int count) throws IOException { freshet("apply", "--gateways=" + count).succeeded(); local = LocalCluster.open(dir); }
+    public void growGatewaysTo(int count) throws IOException {
+        freshet("apply", "--gateways=" + count).succeeded();
+        local = LocalCluster.open(dir);
+    }
 
-public void kill(String node) {
+    public void kill(String node) {
         local.processes().kill(List.of(node));
     }
 

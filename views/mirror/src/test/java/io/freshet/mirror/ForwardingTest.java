@@ -11,9 +11,12 @@ import io.freshet.plan.read.AccessPath;
 import io.freshet.plan.read.Wanted;
 import io.freshet.store.ViewRef;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -95,6 +98,71 @@ class ForwardingTest {
 
         assertThat(Stream.generate(quiet::poll).takeWhile(Objects::nonNull)).hasSize(3);
         assertThat(cluster.latest().tickMicros() - quiet.latest().tickMicros()).isLessThan(600_000);
+    }
+
+    @Test
+    void manySubscribersAreServedThroughAnOwnerByOneStreamForEachFilter() {
+        start(Kind.BUSY);
+        long sentAlone = bytesToFrontInASecond(() -> {});
+        List<Dispatcher> dispatchers = new ArrayList<>();
+        IntConsumer join = i -> dispatchers.add(
+                new Dispatcher(cluster, view, Where.key(i % Oracle.KEYS), Duration.ZERO).connect(front));
+        long sentToFew =
+                bytesToFrontInASecond(() -> IntStream.range(0, Oracle.KEYS).forEach(join));
+        long sentToMany = bytesToFrontInASecond(() -> IntStream.range(0, 400).forEach(i -> {
+            join.accept(i);
+            cluster.runSeconds(0.003);
+        }));
+        assertThat(sentToMany - sentAlone).isLessThan((sentToFew - sentAlone) * 5 / 4);
+
+        // The first of each filter goes, one falls behind, and then the owners do.
+        cutFromStores(ranking.getLast());
+        dispatchers.subList(0, Oracle.KEYS).forEach(Dispatcher::disconnect);
+        dispatchers.getLast().setReading(false);
+        for (String owner : ranking.subList(0, Owners.COUNT)) {
+            cluster.sim.node(owner).restart();
+            cluster.runSeconds(3);
+        }
+        dispatchers.getLast().setReading(true);
+        cluster.runSeconds(1);
+        assertThat(dispatchers.subList(Oracle.KEYS, dispatchers.size())).allMatch(Dispatcher::isCurrent);
+    }
+
+    private long bytesToFrontInASecond(Runnable before) {
+        before.run();
+        cluster.runSeconds(1);
+        return bytesInASecond("mirror.forward");
+    }
+
+    @Test
+    void aShardSendsNoMoreToEightGatewaysThanToTwo() {
+        List<Long> sent = new ArrayList<>();
+        for (int gateways : List.of(2, 8)) {
+            cluster = new StoreCluster(1, 1, gateways, Map.of());
+            view = Oracle.view("view", 1, Kind.MANY);
+            cluster.declare(List.of(view));
+            cluster.startWorker(1, List.of(view), 1);
+            cluster.runSeconds(3);
+            List<Dispatcher> all = IntStream.range(0, 120 * gateways)
+                    .mapToObj(i -> new Dispatcher(cluster, view, Where.id(i % 120), Duration.ofSeconds(1))
+                            .connect(1 + i / 120))
+                    .toList();
+            cluster.runSeconds(1);
+            sent.add(bytesInASecond("store.feed"));
+            assertThat(all).allMatch(Dispatcher::isCurrent);
+        }
+        assertThat(sent.getFirst()).isGreaterThan(100_000);
+        assertThat(sent.getLast()).isLessThan(sent.getFirst() * 11 / 10);
+    }
+
+    private long bytesInASecond(String protocol) {
+        long[] bytes = {0};
+        cluster.sim.network().omit((id, message) -> {
+            bytes[0] += id.startsWith(protocol) ? message.length : 0;
+            return false;
+        });
+        cluster.runSeconds(1);
+        return bytes[0];
     }
 
     @Test

@@ -42,11 +42,16 @@ public record Pinning(List<String> workerCores, List<String> otherCores) {
     }
 
     public void apply(LocalCluster cluster) throws IOException {
+        apply(cluster, Role.WORKER);
+    }
+
+    /** The same with the nodes of another role in place of the workers. */
+    public void apply(LocalCluster cluster, Role role) throws IOException {
         String shared = String.join(",", otherCores);
         Iterator<String> own = workerCores.iterator();
         pin(ProcessHandle.current(), shared);
         for (NodeSpec node : cluster.config().nodes()) {
-            pin(cluster.processes().find(node.name()).orElseThrow(), node.role() == Role.WORKER ? own.next() : shared);
+            pin(cluster.processes().find(node.name()).orElseThrow(), node.role() == role ? own.next() : shared);
         }
     }
 

@@ -7,6 +7,7 @@ import io.freshet.core.SqlException;
 import io.freshet.runtime.config.VersionException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URL;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileAlreadyExistsException;
@@ -56,6 +57,7 @@ public final class RootCommand {
             MergeCommand.class,
             StubCommand.class,
             RoutesCommand.class,
+            BoardsCommand.class,
             ScaleOutCommand.class,
             EventsCommand.class,
             FaultCommand.class,

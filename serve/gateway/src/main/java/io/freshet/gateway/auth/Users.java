@@ -118,7 +118,8 @@ public final class Users {
             return CompletableFuture.completedFuture(true);
         }
         return job.offload(() -> {
-            boolean right = !password.isEmpty() && account.verifier.matches(password);
+            // Of many who come together with one password, only the first few derive its key.
+boolean right = remembered.contains(mark) || (!password.isEmpty() && account.verifier.matches(password));
             if (remembered.size() >= MAX_REMEMBERED) {
                 remembered.clear();
             }

@@ -114,9 +114,8 @@ final class Events implements UpdateFormat {
         });
     }
 
-    /** Answers with a feed's events, and at last with its error. */
-    static CompletableFuture<Done> stream(Job job, Exchange exchange, Feed feed, UpdateFormat format) {
-        Output body = exchange.begin(CONTENT_TYPE);
+    /** Fills a response that has begun with a feed's events, and at last with its error. */
+    static CompletableFuture<Done> stream(Job job, Exchange exchange, Output body, Feed feed, UpdateFormat format) {
         exchange.flushHeaders();
         return FeedWriter.stream(job, feed, format, body).exceptionallyCompose(failure -> {
             if (format.isCutShort()) {

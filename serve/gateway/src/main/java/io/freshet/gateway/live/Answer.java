@@ -28,7 +28,8 @@ public final class Answer {
         return rows;
     }
 
-    long heapBytes() {
+    /** At least what it takes. */
+long heapBytes() {
         return heapBytes;
     }
 

@@ -56,6 +56,7 @@ final class Binding {
             case Series.Known known -> known.answer();
             case Series.Later _ -> {
                 own.await(board);
+                board.awaitTick();
                 yield null;
             }
             case Series.Skipped skipped ->

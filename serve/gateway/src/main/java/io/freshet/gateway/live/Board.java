@@ -136,6 +136,11 @@ final class Board {
                 SqlState.SNAPSHOT_TOO_OLD, "cannot resume the live query after \"" + request.after() + "\": " + reason);
     }
 
+    /** A series that waits only to hear that its rows have stood still may not be told. */
+    void awaitTick() {
+        Check.notNull(clock, "the clock").await(this, false);
+    }
+
     void onChanged() {
         isSettled = false;
         hub.attend(this);

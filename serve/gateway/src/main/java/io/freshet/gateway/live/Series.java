@@ -90,6 +90,15 @@ final class Series {
     private final Runnable pull = this::pull;
     private @Nullable Subscription subscription;
     private @Nullable Window window;
+
+/** The last answer that was looked up, and its moment. All its boards ask for the same. */
+private @Nullable Known known;
+
+private @Nullable Moment knownAt;
+
+/** Its newest answer, unless it has failed or is slowed, when more may have happened than it has heard of. */
+private @Nullable Answer settled;
+
     private int spareRows = LEAST_SPARE_ROWS;
     private long startedNanos;
     private long usedNanos;
@@ -129,21 +138,22 @@ final class Series {
 
     /** Whether it has nothing newer than this answer, so that its users need not look until they are told. */
     boolean endsWith(Answer answer) {
-        return !hasFailed
-                && !isSlowed()
-                && !log.isEmpty()
-                && log.getLast().answer.equals(answer);
+        return answer.equals(settled);
     }
 
     /** The relation must have a version at the moment. */
-    Lookup at(Moment moment) {
+    @SuppressWarnings("ReferenceEquality") // A clock gives all its boards one instance.
+Lookup at(Moment moment) {
+if (known != null && moment == knownAt) { return known; }
         Frontier wanted = moment.frontier();
         Entry next = null;
         for (Iterator<Entry> newestFirst = log.descendingIterator(); newestFirst.hasNext(); ) {
             Entry entry = newestFirst.next();
             if (wanted.covers(entry.from.frontier())) {
                 if (entry.until.covers(wanted) || (next == null ? hasStoodStillUntil(wanted) : next.isUnbroken)) {
-                    return new Known(entry.answer);
+                    known = new Known(entry.answer);
+knownAt = moment;
+return known;
                 }
                 break;
             }
@@ -208,6 +218,7 @@ final class Series {
     private void fail() {
         stop();
         hasFailed = true;
+settled = null;
         memory.release();
         env.schedule(
                 Duration.ofNanos(Math.max(0, startedNanos + RESTART_DELAY.toNanos() - env.nanoTime())), this::start);
@@ -291,7 +302,9 @@ final class Series {
                 update.moment(), last != null && isSame ? last.answer : computed.answer, isUnbroken, env.nanoTime()));
         trim();
         hasFailed = false;
-        if (!isSame || isSlowed()) {
+knownAt = null;
+settled = isSlowed() ? null : log.getLast().answer;
+if (!isSame || settled == null) {
             users.forEach(Binding::onChanged);
         }
     }

@@ -56,13 +56,15 @@ public final class SortedRow implements Comparable<SortedRow> {
     }
 
     @Override
-    public int compareTo(SortedRow other) {
-        return Arrays.compareUnsigned(bytes, other.bytes);
+@SuppressWarnings("ReferenceEquality")
+public int compareTo(SortedRow other) {
+        // Two answers of a query share most rows, which then need not be fetched.
+return this == other ? 0 : Arrays.compareUnsigned(bytes, other.bytes);
     }
 
     @Override
     public boolean equals(Object other) {
-        return other instanceof SortedRow that && Arrays.equals(bytes, that.bytes);
+        return this == other || (other instanceof SortedRow that && Arrays.equals(bytes, that.bytes));
     }
 
     @Override

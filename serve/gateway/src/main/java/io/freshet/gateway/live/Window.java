@@ -1,5 +1,6 @@
 package io.freshet.gateway.live;
 
+import java.util.Collections;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.Allowance;
@@ -37,7 +38,11 @@ final class Window {
     private record Counted(SortedRow row, long count) {}
 
     private final Form form;
-    private final List<Counted> rows;
+    
+/** Each once, in order. A change touches only the few that a search meets, since each costs a miss of the cache. */
+private final SortedRow[] rows;
+
+private final long[] counts;
 
     /** It has every row up to this one, and none after. Null if it has all. */
     private final @Nullable SortedRow bound;
@@ -45,9 +50,10 @@ final class Window {
     private final long count;
     private final long bytes;
 
-    private Window(Form form, List<Counted> rows, @Nullable SortedRow bound, long count, long bytes) {
+    private Window(Form form, SortedRow[] rows, long[] counts, @Nullable SortedRow bound, long count, long bytes) {
         this.form = form;
         this.rows = rows;
+this.counts = counts;
         this.bound = bound;
         this.count = count;
         this.bytes = bytes;
@@ -68,7 +74,7 @@ final class Window {
                 orders,
                 query.outputs().stream().anyMatch(Exprs::canFail),
                 capacity);
-        return new Window(form, List.of(), null, 0, 0);
+        return new Window(form, new SortedRow[0], new long[0], null, 0, 0);
     }
 
     /** The window of what a read has given that was asked for {@link ClosedQuery#first} so many rows. */
@@ -76,7 +82,7 @@ final class Window {
         Window window = empty(query, capacity).plus(read);
         return window.count < capacity || query.first(capacity) instanceof Wanted.All
                 ? window
-                : new Window(window.form, window.rows, window.rows.getLast().row, window.count, window.bytes);
+                : new Window(window.form, window.rows, window.counts, window.rows[window.rows.length - 1], window.count, window.bytes);
     }
 
     long heapBytes() {
@@ -140,62 +146,64 @@ final class Window {
     }
 
     private Window merged(List<Counted> changes) {
-        Effort.spend(4L * rows.size());
-        List<Counted> next = new ArrayList<>(rows.size() + changes.size());
-        long total = 0;
-        long size = 0;
-        int old = 0;
-        int changed = 0;
-        while ((old < rows.size() || changed < changes.size()) && total < form.capacity) {
-            boolean isOld = changed == changes.size()
-                    || (old < rows.size() && rows.get(old).row.compareTo(changes.get(changed).row) <= 0);
-            Counted sum = isOld ? rows.get(old++) : changes.get(changed++);
-            while (changed < changes.size() && changes.get(changed).row.equals(sum.row)) {
-                sum = new Counted(sum.row, sum.count + changes.get(changed++).count);
-            }
-            if (sum.count != 0) {
-                next.add(sum);
-                total += Math.min(sum.count, form.capacity);
-                size += sum.row.heapBytes();
-            }
-        }
-        if (size > MOST_BYTES) {
-            throw tooBig((MOST_BYTES >> 20) + " MB");
-        }
-        boolean isCut = old < rows.size() || changed < changes.size();
-        return new Window(form, next, isCut ? next.getLast().row : bound, total, size);
-    }
+ Effort.spend(rows.length / 4);
+ SortedRow[] next = new SortedRow[rows.length + changes.size()];
+ long[] nextCounts = new long[next.length];
+ long size = bytes;
+ int length = 0;
+ int old = 0;
+ for (int changed = 0; changed < changes.size(); ) {
+  SortedRow row = changes.get(changed).row;
+  long sum = 0;
+  for (; changed < changes.size() && changes.get(changed).row.equals(row); changed++) { sum += changes.get(changed).count; }
+  int found = Arrays.binarySearch(rows, old, rows.length, row);
+  int before = found < 0 ? -found - 1 : found;
+  length = copy(old, before, next, nextCounts, length);
+  old = found < 0 ? before : before + 1;
+  sum += found < 0 ? 0 : counts[found];
+  size += (sum == 0 ? 0 : row.heapBytes()) - (found < 0 ? 0 : row.heapBytes());
+  if (sum != 0) { next[length] = row; nextCounts[length++] = sum; }
+ }
+ return cut(next, nextCounts, copy(old, rows.length, next, nextCounts, length), size);
+}
 
-    /** The rows that the query gives. As in PostgreSQL, those that OFFSET skips can fail too. */
-    Answer answer() {
-        Effort.spend(4L * rows.size());
-        ClosedQuery query = form.query;
-        int depth = query.limit() == 0 ? 0 : query.depth();
-        if (Math.min(count, depth) > ClosedQuery.MOST_ROWS) {
-            throw tooBig(ClosedQuery.MOST_ROWS + " rows");
-        }
-        List<SortedRow> given = new ArrayList<>();
-        long size = 0;
-        int place = 0;
-        for (int i = 0; i < rows.size() && place < depth; i++) {
-            Counted each = rows.get(i);
-            if (form.canFail) {
-                each.row.checkValues();
-            }
-            for (long copy = 0; copy < each.count && place < depth; copy++) {
-                if (place++ >= query.offset()) {
-                    given.add(each.row);
-                    size += each.row.heapBytes();
-                }
-            }
-        }
-        if (size > MOST_BYTES) {
-            throw tooBig((MOST_BYTES >> 20) + " MB");
-        }
-        return new Answer(given, size);
-    }
+/** Returns where the copies end. */
+private int copy(int from, int to, SortedRow[] next, long[] nextCounts, int at) {
+ System.arraycopy(rows, from, next, at, to - from);
+ System.arraycopy(counts, from, nextCounts, at, to - from);
+ return at + to - from;
+}
 
-    private static SqlException tooBig(String limit) {
+private Window cut(SortedRow[] all, long[] allCounts, int length, long allBytes) {
+ int kept = 0;
+ long total = 0;
+ for (; kept < length && total < form.capacity; kept++) { total += Math.min(allCounts[kept], form.capacity); }
+ long size = allBytes;
+ for (int i = kept; i < length; i++) { size -= all[i].heapBytes(); }
+ if (size > MOST_BYTES) { throw tooBig((MOST_BYTES >> 20) + " MB"); }
+ return new Window(form, Arrays.copyOf(all, kept), Arrays.copyOf(allCounts, kept), kept < length ? all[kept - 1] : bound, total, size);
+}
+
+/** The rows that the query gives. As in PostgreSQL, those that OFFSET skips can fail too. */
+Answer answer() {
+ Effort.spend(rows.length);
+ ClosedQuery query = form.query;
+ int depth = (int) Math.min(count, query.limit() == 0 ? 0 : query.depth());
+ if (depth > ClosedQuery.MOST_ROWS) { throw tooBig(ClosedQuery.MOST_ROWS + " rows"); }
+ int offset = (int) Math.min(query.offset(), depth);
+ SortedRow[] given = new SortedRow[depth - offset];
+ long size = bytes;
+ for (int i = 0, place = 0; place < depth; i++) {
+  if (form.canFail) { rows[i].checkValues(); }
+  for (long copy = 0; copy < counts[i] && place < depth; copy++, place++) {
+   if (place >= offset) { given[place - offset] = rows[i]; size += copy == 0 ? 0 : rows[i].heapBytes(); }
+  }
+ }
+ if (size > MOST_BYTES) { throw tooBig((MOST_BYTES >> 20) + " MB"); }
+ return new Answer(Collections.unmodifiableList(Arrays.asList(given)), size);
+}
+
+private static SqlException tooBig(String limit) {
         return new SqlException(
                 SqlState.PROGRAM_LIMIT_EXCEEDED,
                 "a live query may hold " + limit

@@ -1,5 +1,6 @@
 package io.freshet.e2e.simulation;
 
+import io.freshet.servers.PostgresServer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.runtime.config.NodeSpec;
@@ -24,7 +25,9 @@ class LiveQueriesSimulationTest {
     void everyAnswerIsExactAtARealMoment() {
         long first = Long.getLong("live.first", 1);
         long seeds = Long.getLong("live.seeds", 32);
-        AtomicLong resumes = new AtomicLong();
+        // Starting it needs a thread of the pool that the seeds fill.
+var _ = PostgresServer.shared();
+AtomicLong resumes = new AtomicLong();
         ClusterSimulationTest.runAll(LongStream.range(first, first + seeds), seed -> resumes.addAndGet(run(seed)));
         assertThat(resumes.get()).isGreaterThan(5 * seeds);
     }

@@ -169,16 +169,35 @@ public final class ViewContents {
             }
             path = access.otherwise();
         }
+        AccessPath ready = whenReady(path, condition, filter, wanted);
+        return ready == null ? null : new Query(filter, candidates(filter), later, ready).runOn(reader, isWanted);
+    }
+
+    /** The query for a subscriber's first rows, by an index if one serves. Null while it must wait for that to be built. */
+    public @Nullable Query query(Expr condition, Filter filter) {
+        AccessPath path = whenReady(
+                Access.choose(condition, Wanted.ALL, indexes.offer(filter.types(), true))
+                        .path(),
+                condition,
+                filter,
+                Wanted.ALL);
+        return path == null
+                ? null
+                : new Query(filter, candidates(filter), Changes.NONE, path instanceof AccessPath.Scan ? null : path);
+    }
+
+    /** The path, or another if its index can't be had. Null while that is being built. */
+    private @Nullable AccessPath whenReady(AccessPath path, Expr condition, Filter filter, Wanted wanted) {
         if (path instanceof AccessPath.ByKey byKey) {
             HashedKey key = new HashedKey(KeyColumns.of(byKey.columns(), filter.types()));
             if (!indexes.use(key)) {
-                path = Access.choose(condition, wanted, indexes.offer(filter.types(), false))
+                return Access.choose(condition, wanted, indexes.offer(filter.types(), false))
                         .path();
             } else if (!rows.isBuilt(key)) {
                 return null;
             }
         }
-        return new Query(filter, candidates(filter), later, path).runOn(reader, isWanted);
+        return path;
     }
 
     /** Null while such a read would wait for rows to be sorted. */

@@ -32,6 +32,7 @@ final class Audience implements Watcher {
     private final Map<KeyColumns, Router> routers = new LinkedHashMap<>();
     private final StepBudget budget;
     private final SlowLane slowLane;
+    private final FirstScans firstScans;
     private final List<Topic> changed = new ArrayList<>();
 
     /** The pieces of the present step, for the slow lane. */
@@ -54,6 +55,7 @@ final class Audience implements Watcher {
         this.env = env;
         this.view = view;
         this.budget = new StepBudget(new WasteBudget(env.nanoTime()));
+        this.firstScans = new FirstScans(env);
         this.slowLane = new SlowLane(env, budget.waste());
     }
 
@@ -74,8 +76,19 @@ final class Audience implements Watcher {
         subscriber.setTopic(topic);
         SharedAnswer known = firstUpdates.get(start);
         if (known == null || !known.isNamedAs(moment) || !known.alsoTo(subscriber)) {
-            firstUpdates.put(start, SharedAnswer.send(env, query.get(), moment, List.of(subscriber)));
+            Query first = query.get();
+            firstUpdates.put(
+                    start,
+                    start.after == null && FirstScans.suits(first)
+                            ? SharedAnswer.send(
+                                    isWanted -> firstScans.order(first, isWanted), moment, List.of(subscriber))
+                            : SharedAnswer.send(env, first, moment, List.of(subscriber)));
         }
+    }
+
+    /** Says whether a new subscriber must wait for a scan that it can share. It will then be started again. */
+    boolean parks(Subscriber subscriber, Query first) {
+        return FirstScans.suits(first) && firstScans.parks(subscriber);
     }
 
     void leave(Subscriber subscriber, Topic topic) {

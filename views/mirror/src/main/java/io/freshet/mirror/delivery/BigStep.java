@@ -73,7 +73,7 @@ final class BigStep {
     private final Changes difference;
     private final List<Order> dealt = new ArrayList<>();
 
-    private BigStep(Env env, Changes difference) {
+    BigStep(Env env, Changes difference) {
         this.env = env;
         this.difference = difference;
     }
@@ -85,11 +85,11 @@ final class BigStep {
             SharedAnswer.send(isWanted -> step.order(topic.filter(), isWanted), moment, topic.subscribers());
         }
         if (!step.dealt.isEmpty()) {
-            step.dealAll();
+            step.dealAll(() -> {});
         }
     }
 
-    private CompletableFuture<List<RowBatch>> order(Filter filter, BooleanSupplier isWanted) {
+    CompletableFuture<List<RowBatch>> order(Filter filter, BooleanSupplier isWanted) {
         Order order = new Order(new Query(filter, difference, Changes.NONE), isWanted, new CompletableFuture<>());
         boolean isKeyed = !filter.keyColumns().isEmpty();
         boolean isIndexed = order.query.isIndexed();
@@ -122,7 +122,7 @@ final class BigStep {
                         failure == null ? order.answer.complete(rows) : order.answer.completeExceptionally(failure));
     }
 
-    private void dealAll() {
+    void dealAll(Runnable then) {
         List<RowBatch> sum = difference.sumOfRuns();
         int tasks = Math.clamp(
                 sum.size() / LEAST_BATCHES_A_TASK, 1, Math.max(1, env.pool().threads() / 2));
@@ -135,6 +135,7 @@ final class BigStep {
             for (int i = 0; i < dealt.size(); i++) {
                 finish(dealt.get(i), i, results);
             }
+            then.run();
         });
     }
 

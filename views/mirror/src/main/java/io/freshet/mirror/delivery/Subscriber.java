@@ -355,7 +355,13 @@ public final class Subscriber implements Subscription, Request {
             return false;
         }
         Handover had = handover;
-        if (had == null) {
+        if (had == null && filter().keyColumns().isEmpty() && filter().hasResidual()) {
+            Query first = followed.contents().query(request.filter(), filter());
+            if (first != null && !audienceOf(followed).parks(this, first)) {
+                join(followed, moment, definition.id(), () -> first);
+            }
+            return first != null;
+        } else if (had == null) {
             join(
                     followed,
                     moment,
@@ -419,8 +425,12 @@ public final class Subscriber implements Subscription, Request {
                 "cannot resume view \"" + request.view().name() + "\" after \"" + after + "\": " + reason));
     }
 
+    private Audience audienceOf(FollowedView followed) {
+        return followed.watcher(Audience.class, of -> new Audience(env, of));
+    }
+
     private void join(FollowedView followed, Moment moment, long had, Supplier<Query> first) {
-        Audience joined = followed.watcher(Audience.class, of -> new Audience(env, of));
+        Audience joined = audienceOf(followed);
         audience = joined;
         isArriving = false;
         canMove = !followed.isAmbiguous(moment.frontier());

@@ -20,5 +20,8 @@ interface Call {
     /** See {@link Forwarding.Delivery}. */
     default void onDelivery(Moment moment, @Nullable Update update, long ownersCatalogVersion) {}
 
+    /** A tracked call is level with this from now on, or if it is null, with none. */
+    default void onProgress(@Nullable Progress progress) {}
+
     default void onEnd(Forwarding.Ending ending) {}
 }

@@ -5,53 +5,52 @@ import io.freshet.mirror.Subscription;
 import io.freshet.mirror.SubscriptionRequest;
 import io.freshet.mirror.Update;
 import io.freshet.mirror.delivery.Mailbox;
-import io.freshet.plan.ViewDef;
+import io.freshet.mirror.forward.ForwardedStream.Place;
 import io.freshet.runtime.Env;
-import io.freshet.store.ViewRef;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** A subscription that an owner serves, until one declines it. The methods of {@link Subscription} are for the reader's thread. */
-final class ForwardedSubscription implements Subscription, Call {
-    /** An owner sends frontiers at least this often, so that there is always a kept one to go on from. */
-    private static final long LONGEST_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
-
+final class ForwardedSubscription implements Subscription {
     private final Env env;
     private final Forwarder forwarder;
     private final OwnMirror own;
-    private final LocalViews localViews;
+    private final ForwardedStream.Leaders leaders;
     private final SubscriptionRequest request;
     private final Runnable onReady;
     private final Mailbox mailbox;
-    private final long askedIntervalNanos;
+    private final long intervalNanos;
 
-    /** The reader's rows are those of this moment, once it has emptied the mailbox. */
-    private @Nullable Moment had;
-
-    /** From this version on, the catalog tells which definition that moment belongs to. */
-    private long hadCatalogVersion;
+    /** The reader's rows are those of this place, once it has emptied the mailbox. */
+    private @Nullable Place had;
 
     private long offeredNanos;
     private boolean closed;
-    private volatile @Nullable Moment latest;
+    private volatile @Nullable ForwardedStream stream;
     private volatile @Nullable Subscription local;
 
     ForwardedSubscription(
-            Forwarder forwarder, OwnMirror own, LocalViews localViews, SubscriptionRequest request, Runnable onReady) {
+            Forwarder forwarder,
+            OwnMirror own,
+            ForwardedStream.Leaders leaders,
+            SubscriptionRequest request,
+            Runnable onReady) {
         this.env = forwarder.env();
         this.forwarder = forwarder;
         this.own = own;
-        this.localViews = localViews;
+        this.leaders = leaders;
         this.request = request;
         this.onReady = onReady;
-        this.mailbox = new Mailbox(own.mirror().backlog(), true, onReady, () -> env.execute(this::ask));
-        long interval = request.progressInterval().toNanos();
-        this.askedIntervalNanos = interval / Math.max(1, Math.ceilDiv(interval, LONGEST_INTERVAL_NANOS));
+        this.mailbox = new Mailbox(own.mirror().backlog(), true, onReady, () -> env.execute(this::start));
+        this.intervalNanos = request.progressInterval().toNanos();
     }
 
+    /** Asks an owner, at first or after falling behind. */
     void start() {
-        localViews.countSubscribers(request.view(), request.filter(), 1);
-        ask();
+        if (!closed) {
+            ForwardedStream asked = new ForwardedStream(forwarder, own, leaders, request, had, this);
+            stream = asked;
+            forwarder.open(asked);
+        }
     }
 
     @Override
@@ -66,7 +65,23 @@ final class ForwardedSubscription implements Subscription, Call {
     public @Nullable Moment latest() {
         Subscription sequel = local;
         Moment here = sequel == null ? null : sequel.latest();
-        return here == null ? latest : here;
+        ForwardedStream asked = stream;
+        return here != null || asked == null ? here : asked.latest();
+    }
+
+    @Override
+    public @Nullable Moment reached() {
+        Subscription sequel = local;
+        if (sequel != null) {
+            return mailbox.isEmpty() ? sequel.reached() : null;
+        }
+        // In this order, whatever a step up to that moment did has been seen.
+        ForwardedStream asked = stream;
+        Progress progress = asked == null ? null : asked.progress();
+        Moment moment = progress == null ? null : progress.moment();
+        return asked != null && progress != null && progress.equals(asked.progress()) && mailbox.isEmpty()
+                ? moment
+                : null;
     }
 
     @Override
@@ -78,89 +93,55 @@ final class ForwardedSubscription implements Subscription, Call {
     @Override
     public void close() {
         env.execute(() -> {
-            if (!closed) {
-                closed = true;
-                localViews.countSubscribers(request.view(), request.filter(), -1);
-                forwarder.close(this);
-                mailbox.discard();
-                Subscription sequel = local;
-                if (sequel != null) {
-                    sequel.close();
-                }
+            closed = true;
+            ForwardedStream asked = stream;
+            if (asked != null) {
+                asked.remove(this);
+            }
+            mailbox.discard();
+            Subscription sequel = local;
+            if (sequel != null) {
+                sequel.close();
             }
         });
     }
 
-    @Override
-    public ViewRef view() {
-        return ViewRef.of(definition());
-    }
-
-    @Override
-    public long catalogVersion() {
-        return hadCatalogVersion;
-    }
-
-    @Override
-    public Forwarding.Wish wish() {
-        return new Forwarding.Subscribe(
-                definition().id(), request.filter(), request.after(), request.atLeast(), askedIntervalNanos, had);
-    }
-
-    @Override
-    public void onDelivery(Moment moment, @Nullable Update update, long ownersCatalogVersion) {
-        Moment known = latest;
-        if (known == null || moment.seq() > known.seq()) {
-            latest = moment;
+    /** Returns false if it has no room. It then leaves its stream, and asks again when its reader has caught up. */
+    boolean take(Update update, Mailbox.Entry entry, Place reached) {
+        if (!isEarlyFrontier(update)) {
+            offeredNanos = env.nanoTime();
+            if (!mailbox.offer(entry)) {
+                return false;
+            }
         }
-        if (update == null) {
-            return;
-        }
-        if (isEarlyFrontier(update) || offer(update)) {
-            had = moment;
-            hadCatalogVersion = ownersCatalogVersion;
-        } else {
-            forwarder.close(this);
-        }
+        had = reached;
+        return true;
     }
 
-    @Override
-    public void onEnd(Forwarding.Ending ending) {
+    void moveTo(ForwardedStream leader) {
+        stream = leader;
+    }
+
+    /** Its reader may be waiting for {@link #reached}. */
+    void onProgress() {
+        onReady.run();
+    }
+
+    void onEnd(Forwarding.Ending ending) {
         if (ending instanceof Forwarding.Failed failed) {
             mailbox.end(failed.error());
         } else {
-            own.whenCatalogReaches(hadCatalogVersion, () -> env.execute(this::goOnHere));
+            own.whenCatalogReaches(had == null ? 0 : had.catalogVersion(), () -> env.execute(this::goOnHere));
         }
-    }
-
-    private void ask() {
-        if (!closed) {
-            forwarder.open(this);
-        }
-    }
-
-    private boolean offer(Update update) {
-        offeredNanos = env.nanoTime();
-        return mailbox.offer(Mailbox.Entry.of(update));
     }
 
     private boolean isEarlyFrontier(Update update) {
-        long interval = request.progressInterval().toNanos();
-        return interval > askedIntervalNanos
+        ForwardedStream asked = stream;
+        return asked != null
+                && intervalNanos > asked.intervalNanos()
                 && had != null
                 && update.changes().isEmpty()
-                && env.nanoTime() - offeredNanos < interval - askedIntervalNanos / 2;
-    }
-
-    /** The definition that it began with may have been replaced, and forgotten. */
-    private ViewDef definition() {
-        ViewDef first = request.view();
-        return had == null
-                ? first
-                : own.catalog()
-                        .successor(first)
-                        .filter(next -> next.columns().equals(first.columns()))
-                        .orElse(first);
+                && env.nanoTime() - offeredNanos < intervalNanos - asked.intervalNanos() / 2;
     }
 
     private void goOnHere() {
@@ -168,12 +149,13 @@ final class ForwardedSubscription implements Subscription, Call {
             local = own.mirror()
                     .subscribe(
                             new SubscriptionRequest(
-                                    definition(),
+                                    ForwardedStream.definitionOf(request, had, own.catalog()),
                                     request.filter(),
                                     request.after(),
                                     request.atLeast(),
-                                    request.progressInterval()),
-                            had,
+                                    request.progressInterval(),
+                                    request.steps()),
+                            had == null ? null : had.moment(),
                             onReady);
             // The reader may have been woken, and have looked, before it could find the sequel.
             onReady.run();

@@ -3,6 +3,7 @@ package io.freshet.mirror.forward;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.core.row.RowBatch;
 import io.freshet.expr.Expr;
@@ -52,6 +53,11 @@ final class Forwarding {
     @Tag(6)
     record Cancel() implements Wish {}
 
+    /** A subscription whose steps are {@linkplain io.freshet.mirror.SubscriptionRequest.Steps#TRACKED tracked}. */
+    @Tag(220)
+    @Since(7)
+    record Track(Subscribe subscription) implements Wish {}
+
     sealed interface Reply {}
 
     /** The owner lives, and this is how fit it is to serve. */
@@ -61,6 +67,18 @@ final class Forwarding {
     /** Those of one subscription are in its order. */
     @Tag(2)
     record Updates(List<Moment> moments, List<Delivery> deliveries) implements Reply {}
+
+    /**
+     * Updates, and then how far they have brought the tracked subscriptions of some views.
+     *
+     * @param unbroken the places of the deliveries that are {@linkplain io.freshet.mirror.Update#isUnbroken unbroken}
+     */
+    @Tag(220)
+    @Since(7)
+    record TrackedUpdates(Updates updates, List<Integer> unbroken, List<Reached> reached) implements Reply {}
+
+    /** Every tracked subscription of the view has been sent all up to the moment, but for those with these ids. */
+    record Reached(long view, Moment moment, List<Long> except) {}
 
     /** The last word on a call. */
     @Tag(3)

@@ -1,5 +1,6 @@
 package io.freshet.mirror.forward;
 
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.expr.Expr;
@@ -33,6 +34,7 @@ public final class ForwardingMirror implements Mirror {
     private final OwnMirror own;
     private final Forwarder forwarder;
     private final LocalViews localViews;
+    private final ForwardedStream.Leaders leaders = new ForwardedStream.Leaders();
 
     private ForwardingMirror(Env node) {
         this.local = new LoopMirror(node);
@@ -81,10 +83,15 @@ public final class ForwardingMirror implements Mirror {
 
     @Override
     public Subscription subscribe(SubscriptionRequest request, Runnable onReady) {
-        if (request.steps() != SubscriptionRequest.Steps.MERGED || isLocal(request.view(), request.filter())) {
+        boolean mayForward = switch (request.steps()) {
+            case MERGED -> true;
+            case TRACKED -> ClusterVersion.spoken() >= 7;
+            case EVERY -> false;
+        };
+        if (!mayForward || isLocal(request.view(), request.filter())) {
             return local.subscribe(request, onReady);
         }
-        ForwardedSubscription subscription = new ForwardedSubscription(forwarder, own, localViews, request, onReady);
+        ForwardedSubscription subscription = new ForwardedSubscription(forwarder, own, leaders, request, onReady);
         env.execute(subscription::start);
         return subscription;
     }

@@ -12,10 +12,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** The views that this gateway mirrors for a while though it doesn't own them, so that two owners are no limit to one view's clients. */
+/** The views that this gateway mirrors for a while though it doesn't own them, so that two owners are no limit to one view's readers. */
 final class LocalViews {
     private static final int MANY_READS_A_SECOND = 200;
-    private static final int MANY_SUBSCRIBERS = 100;
+
     private static final Duration STAY = Duration.ofMinutes(1);
     private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -23,7 +23,7 @@ final class LocalViews {
     private final Mirror own;
     private final Set<Long> views = ConcurrentHashMap.newKeySet();
     private final Long2IntOpenHashMap reads = new Long2IntOpenHashMap();
-    private final Long2IntOpenHashMap subscribers = new Long2IntOpenHashMap();
+
     private long second;
 
     LocalViews(Env env, Mirror own) {
@@ -49,15 +49,6 @@ final class LocalViews {
             reads.clear();
         }
         if (reads.addTo(view.id(), 1) == MANY_READS_A_SECOND) {
-            addOnceFetched(view, filter);
-        }
-    }
-
-    void countSubscribers(ViewDef view, Expr filter, int change) {
-        int count = subscribers.addTo(view.id(), change) + change;
-        if (count == 0) {
-            subscribers.remove(view.id());
-        } else if (change > 0 && count >= MANY_SUBSCRIBERS) {
             addOnceFetched(view, filter);
         }
     }

@@ -83,7 +83,9 @@ final class OwnerSession implements Link.Listener<Forwarding.Request> {
                                 own.mirror().explain(view, explain.filter(), explain.wanted()),
                                 outlook -> end(id, new Forwarding.Explained(outlook))));
             case Forwarding.Subscribe subscribe ->
-                withView(id, subscribe.view(), view -> open.put(id, updates.subscribe(id, subscribe, view)));
+                withView(id, subscribe.view(), view -> open.put(id, updates.subscribe(id, subscribe, view, false)));
+            case Forwarding.Track(Forwarding.Subscribe subscribe) ->
+                withView(id, subscribe.view(), view -> open.put(id, updates.subscribe(id, subscribe, view, true)));
             case Forwarding.Pin pin -> open.put(id, own.mirror().pin(pin.moment())::close);
             case Forwarding.Cancel _ -> {}
         }

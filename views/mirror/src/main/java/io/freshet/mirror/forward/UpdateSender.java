@@ -12,9 +12,11 @@ import io.freshet.runtime.net.Link;
 import io.freshet.store.rows.Batches;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -38,6 +40,13 @@ final class UpdateSender {
 
     private final List<Moment> moments = new ArrayList<>();
     private final List<Forwarding.Delivery> deliveries = new ArrayList<>();
+    private final List<Integer> unbroken = new ArrayList<>();
+    private final List<Forwarding.Reached> reached = new ArrayList<>();
+
+    /** The tracked streams of each view, and the views of which some have been read since the asker was last told how far they are. */
+    private final Map<Long, Set<Stream>> tracked = new HashMap<>();
+
+    private final Set<Long> moved = new LinkedHashSet<>();
     private IdentityHashMap<Update, Forwarding.Delivery> shareable = new IdentityHashMap<>();
     private long bytes;
     private long toldVersion = -1;
@@ -57,9 +66,15 @@ final class UpdateSender {
     }
 
     /** Returns what ends the subscription. */
-    Runnable subscribe(long id, Forwarding.Subscribe request, ViewDef view) {
-        Stream stream = new Stream(id, request, view);
-        streams.add(stream);
+    Runnable subscribe(long id, Forwarding.Subscribe request, ViewDef view, boolean isTracked) {
+        Stream stream = new Stream(id, request, view, isTracked);
+        if (isTracked) {
+            tracked.computeIfAbsent(view.id(), _ -> new LinkedHashSet<>()).add(stream);
+        }
+        // Of the tracked, only one that follows every step is asked for the view's lag.
+        if (!isTracked || request.intervalNanos() == 0) {
+            streams.add(stream);
+        }
         return stream::close;
     }
 
@@ -81,7 +96,27 @@ final class UpdateSender {
             }
             stopSharing();
         }
+        if (!moved.isEmpty() && link.isWritable()) {
+            moved.forEach(this::tellReached);
+            moved.clear();
+        }
         flush();
+    }
+
+    /** The view may take a step meanwhile, so the first stream's moment counts, which the others have then reached too. */
+    private void tellReached(long view) {
+        Moment moment = null;
+        List<Long> except = new ArrayList<>();
+        for (Stream stream : tracked.getOrDefault(view, Set.of())) {
+            Moment own = stream.isGathering ? null : stream.subscriber.reached();
+            moment = moment == null ? own : moment;
+            if (own == null || moment == null || own.seq() < moment.seq()) {
+                except.add(stream.id);
+            }
+        }
+        if (moment != null) {
+            reached.add(new Forwarding.Reached(view, moment, except));
+        }
     }
 
     private void stopSharing() {
@@ -102,7 +137,7 @@ final class UpdateSender {
     }
 
     private void flush() {
-        if (deliveries.isEmpty()) {
+        if (deliveries.isEmpty() && reached.isEmpty()) {
             return;
         }
         Forwarding.Updates updates = new Forwarding.Updates(List.copyOf(moments), List.copyOf(deliveries));
@@ -114,7 +149,12 @@ final class UpdateSender {
         if (toldVersion < own.offeredVersion()) {
             tellCatalog();
         }
-        link.send(updates);
+        link.send(
+                tracked.isEmpty()
+                        ? updates
+                        : new Forwarding.TrackedUpdates(updates, List.copyOf(unbroken), List.copyOf(reached)));
+        unbroken.clear();
+        reached.clear();
     }
 
     private void tellCatalog() {
@@ -125,13 +165,17 @@ final class UpdateSender {
 
     private final class Stream {
         private final long id;
+        private final long view;
+        private final boolean isTracked;
         private final Subscriber subscriber;
         private final Gathering gathering = new Gathering(env, link, MAX_UPDATE_BYTES);
         private int toldAtPulse;
         private boolean isGathering;
         private boolean closed;
 
-        Stream(long id, Forwarding.Subscribe request, ViewDef view) {
+        Stream(long id, Forwarding.Subscribe request, ViewDef view, boolean isTracked) {
+            this.view = view.id();
+            this.isTracked = isTracked;
             Runnable wake = this::wake;
             this.id = id;
             this.subscriber = own.mirror()
@@ -141,7 +185,8 @@ final class UpdateSender {
                                     request.filter(),
                                     request.after(),
                                     request.atLeast(),
-                                    Duration.ofNanos(request.intervalNanos())),
+                                    Duration.ofNanos(request.intervalNanos()),
+                                    isTracked ? SubscriptionRequest.Steps.TRACKED : SubscriptionRequest.Steps.MERGED),
                             request.had(),
                             () -> beforeNextSend.execute(wake));
         }
@@ -149,6 +194,7 @@ final class UpdateSender {
         void close() {
             closed = true;
             streams.remove(this);
+            tracked.computeIfPresent(view, (_, all) -> all.remove(this) && all.isEmpty() ? null : all);
             ready.remove(this);
             gathering.abandon();
             subscriber.close();
@@ -158,7 +204,14 @@ final class UpdateSender {
             Moment latest = pulses - toldAtPulse < 2 ? null : subscriber.latest();
             if (latest != null) {
                 toldAtPulse = pulses;
-                var _ = add(id, latest, null);
+                Forwarding.Delivery last = deliveries.isEmpty() ? null : deliveries.getLast();
+                if (last != null
+                        && last.changes() == null
+                        && moments.get(last.moment()).equals(latest)) {
+                    last.ids().add(id);
+                } else {
+                    var _ = add(id, latest, null);
+                }
             }
         }
 
@@ -171,6 +224,9 @@ final class UpdateSender {
                 return;
             }
             if (update == null) {
+                if (isTracked) {
+                    moved.add(view);
+                }
                 return;
             }
             toldAtPulse = pulses;
@@ -192,6 +248,9 @@ final class UpdateSender {
             if (rows == null) {
                 end(new Forwarding.Declined());
                 return;
+            }
+            if (update.isUnbroken()) {
+                unbroken.add(deliveries.size());
             }
             shareable.put(update, add(id, update.moment(), rows));
             wake();
