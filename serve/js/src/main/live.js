@@ -187,7 +187,7 @@ export class LiveClient {
           if (stopped.aborted) return;
           if (performance.now() - began > SILENCE_MS) failures = 0;
           rowsTime = performance.now() - data.lag_ms;
-          const changed = kind === "lag" ? [] : entries.filter((entry, i) => apply(entry, data, String(i), !after));
+          const changed = kind === "lag" ? [] : entries.filter((entry, i) => apply(entry, data, String(i)));
           after = data.frontier ?? after;
           // A stream that is behind repeats its frontier between its notices.
           const isBehind = kind === "lag" || data.lag_ms > STALLED_MS;
@@ -307,15 +307,14 @@ function liveUrl(gateway) {
  * Says whether the entry's result has changed.
  *
  * @param {Entry} entry
- * @param {{ frontier: string, changes: Record<string, Edit | undefined> }} event
+ * @param {{ frontier: string, whole?: boolean, changes: Record<string, Edit | undefined> }} event
  * @param {string} name
- * @param {boolean} isFirst Whether the event has whole answers.
  */
-function apply(entry, { frontier, changes }, name, isFirst) {
-  if (!changes[name] && !isFirst) return false;
+function apply(entry, { frontier, whole, changes }, name) {
+  if (!changes[name] && !whole) return false;
   const { remove = [], put = [], at = [] } = changes[name] ?? {};
   const gone = new Set(remove);
-  const kept = isFirst ? [] : (entry.result.rows ?? []).filter((_, place) => !gone.has(place));
+  const kept = whole ? [] : (entry.result.rows ?? []).filter((_, place) => !gone.has(place));
   let added = 0;
   const rows = Array.from({ length: kept.length + put.length }, (_, place) =>
     at[added] === place ? put[added++] : kept[place - added],

@@ -1,11 +1,11 @@
 package io.freshet.bench.boards;
 
-import io.freshet.bench.measure.Insides;
-import java.util.function.Supplier;
+import io.freshet.core.Check;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.bench.measure.Clock;
 import io.freshet.bench.measure.Cost;
+import io.freshet.bench.measure.Insides;
 import io.freshet.bench.scenario.Cluster;
 import io.freshet.bench.wire.Endpoint;
 import io.freshet.core.Frontier;
@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
@@ -55,7 +56,7 @@ public final class Boards {
             for (String statement : yard.setup()) {
                 sql.execute(statement);
             }
-            long base = Frontier.parse(connection.unwrap(PGConnection.class).getParameterStatus("freshet.frontier"))
+            long base = Frontier.parse(Check.notNull(connection.unwrap(PGConnection.class).getParameterStatus("freshet.frontier"), "the view's frontier"))
                     .position("yard");
             startNanos = System.nanoTime();
             CompletableFuture<?> writing = CompletableFuture.runAsync(

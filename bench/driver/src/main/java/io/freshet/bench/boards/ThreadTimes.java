@@ -31,8 +31,8 @@ record ThreadTimes(SortedMap<String, Double> seconds) {
     private static void add(Path stat, SortedMap<String, Double> seconds) {
         try {
             String line = Files.readString(stat);
-            String name =
-                    line.substring(line.indexOf('(') + 1, line.lastIndexOf(')')).replaceAll("^[a-z]+-\\d+/|[-#]?\\d*$", "");
+            String name = line.substring(line.indexOf('(') + 1, line.lastIndexOf(')'))
+                    .replaceAll("^[a-z]+-\\d+/|[-#]?\\d*$", "");
             String[] fields = line.substring(line.lastIndexOf(')') + 2).split(" ", -1);
             seconds.merge(name, Long.parseLong(fields[USER_TICKS]) / TICKS_A_SECOND, Double::sum);
             seconds.merge(

@@ -119,7 +119,7 @@ public final class Users {
         }
         return job.offload(() -> {
             // Of many who come together with one password, only the first few derive its key.
-boolean right = remembered.contains(mark) || (!password.isEmpty() && account.verifier.matches(password));
+            boolean right = remembered.contains(mark) || (!password.isEmpty() && account.verifier.matches(password));
             if (remembered.size() >= MAX_REMEMBERED) {
                 remembered.clear();
             }

@@ -166,19 +166,19 @@ final class Exchange {
     }
 
     /**
- * Like {@link #begin}, for a response that ends only with its connection. It needs no chunks, so its many small writes go straight to the
- * socket. Its reader can't tell a cut from an end, and must not need to.
- */
-Output beginEndless(String contentType) {
- begun = true;
- HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
- HttpUtil.setKeepAlive(response, false);
- var _ = channel.writeAndFlush(withHeaders(response, contentType));
- body.sendDirectlyIfPlain();
- return body;
-}
+     * Like {@link #begin}, for a response that ends only with its connection. It needs no chunks, so its many small writes go straight to the
+     * socket. Its reader can't tell a cut from an end, and must not need to.
+     */
+    Output beginEndless(String contentType) {
+        begun = true;
+        HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+        HttpUtil.setKeepAlive(response, false);
+        var _ = channel.writeAndFlush(withHeaders(response, contentType));
+        body.sendDirectlyIfPlain();
+        return body;
+    }
 
-Output body() {
+    Output body() {
         return body;
     }
 

@@ -54,7 +54,11 @@ final class LiveRoute {
                 .exceptionally(failure -> {
                     throw HttpFailure.ofQuery(failure, culprits);
                 })
-                .thenCompose(opened -> Events.stream(job, exchange, exchange.beginEndless(Events.CONTENT_TYPE), opened.feed,
+                .thenCompose(opened -> Events.stream(
+                        job,
+                        exchange,
+                        exchange.beginEndless(Events.CONTENT_TYPE),
+                        opened.feed,
                         new PageEvents(opened.feed, cluster.controller()::lagMillis, opened.parts)));
     }
 

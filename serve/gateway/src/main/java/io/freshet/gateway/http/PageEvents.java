@@ -171,6 +171,7 @@ final class PageEvents implements UpdateFormat {
         out.writeBytes(Json.open(feed.frontierOf(update), new StringBuilder("data: "))
                 .append(",\"lag_ms\":")
                 .append(lagMillis.applyAsLong(update.moment()))
+                .append(update instanceof PageTurn turn && turn.isWhole() ? ",\"whole\":true" : "")
                 .append(",\"changes\":{")
                 .toString()
                 .getBytes(UTF_8));

@@ -126,6 +126,7 @@ final class ViewRoutes {
                         () -> request(job, exchange, name, visitor.user())
                                 .thenCompose(request -> Events.open(
                                         job, exchange, feeds, visitor, request.toFeed(cluster, request.after()))))
-                .thenCompose(feed -> Events.stream(job, exchange, exchange.begin(Events.CONTENT_TYPE), feed, new Events(feed)));
+                .thenCompose(feed ->
+                        Events.stream(job, exchange, exchange.begin(Events.CONTENT_TYPE), feed, new Events(feed)));
     }
 }

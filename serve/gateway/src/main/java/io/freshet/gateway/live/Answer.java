@@ -29,7 +29,7 @@ public final class Answer {
     }
 
     /** At least what it takes. */
-long heapBytes() {
+    long heapBytes() {
         return heapBytes;
     }
 

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One query of a board, or a subquery of that. It uses the series of what the query is, given its subqueries' present answers. */
 final class Binding {
+    /** How often it may change its series on the way to one page. A subquery that changes at every step would outrun any new series. */
+    private static final int MOST_CHANGES = 2;
+
     private final LiveQueries hub;
     private final Board board;
     private final LiveQuery query;
@@ -19,6 +22,8 @@ final class Binding {
     private List<Answer> innerAnswers = List.of();
     private @Nullable Series series;
     private @Nullable Answer answer;
+    private @Nullable Moment answeredAt;
+    private int changes;
     private @Nullable Moment fetchedFor;
     private @Nullable CompletableFuture<Answer> fetched;
 
@@ -46,7 +51,14 @@ final class Binding {
         return answers.size() == bindings.size() ? answers : null;
     }
 
+    @SuppressWarnings("ReferenceEquality") // A board keeps the instance of its target.
     private @Nullable Answer answerAt(Moment moment) {
+        // Its series may forget it while the board waits for another.
+        if (answer != null && moment == answeredAt && board.isWaiting()) {
+            return answer;
+        }
+        answer = null;
+        answeredAt = moment;
         List<Answer> given = inner.isEmpty() ? List.of() : answersAt(inner, moment);
         if (given == null) {
             return null;
@@ -60,7 +72,7 @@ final class Binding {
                 yield null;
             }
             case Series.Skipped skipped ->
-                skipped.next() != null && board.movesOnTo(skipped.next(), track) ? null : fetch(own, moment);
+                board.doesWithout(own, skipped.next(), changes > MOST_CHANGES) ? null : fetch(own, moment);
         };
         return answer;
     }
@@ -77,6 +89,7 @@ final class Binding {
             next.add(this);
             series = next;
             fetched = null;
+            changes++;
         }
         return next;
     }
@@ -106,6 +119,14 @@ final class Binding {
 
     boolean isSlowed() {
         return (series != null && series.isSlowed()) || inner.stream().anyMatch(Binding::isSlowed);
+    }
+
+    /** Its board has had all its answers. */
+    void onArrived() {
+        changes = 0;
+        for (int i = 0; i < inner.size(); i++) {
+            inner.get(i).onArrived();
+        }
     }
 
     void onChanged() {

@@ -24,8 +24,13 @@ import org.jspecify.annotations.Nullable;
  * clock's latest moment as its target, and holds on to that until it has every answer there.
  */
 final class Board {
-    /** After so many targets that some series had skipped, it reads what it lacks instead of moving on again. */
-    private static final int MOST_MOVES = 2;
+    /**
+     * After so many targets that some series had skipped, it reads what it lacks instead of moving on again. A read of a view may be a scan,
+     * and series skip most when the gateway is short of time, so that is the last resort.
+     */
+    private static final int MOST_MOVES = 32;
+
+    private static final int MOST_MOVES_FOR_A_TABLE = 2;
 
     private static final long REPEAT_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -53,10 +58,12 @@ final class Board {
     private @Nullable Moment target;
     private @Nullable Moment nextTarget;
 
-    /** Whether {@link #nextTarget} is one of the clock's moments. */
+    /** Whether {@link #nextTarget} is one of the clock's moments, and a slowed series'. */
     private boolean isOwnVersion;
 
     private int moves;
+    private boolean isWaiting;
+    private boolean startsOver;
     private @Nullable Page shown;
     private long shownNanos;
     private boolean isDue = true;
@@ -171,9 +178,13 @@ final class Board {
 
     private boolean resume() {
         List<Answer> had = resumed == null ? null : Binding.answersAt(bindings, resumed);
+        isWaiting |= resumed != null && had == null;
         if (had != null) {
             reader.resumeWith(had);
+        }
+        if (had != null || (resumed != null && startsOver)) {
             resumed = null;
+            isWaiting = false;
             target = Check.notNull(clock, "the clock").latest();
         }
         return resumed == null;
@@ -182,6 +193,7 @@ final class Board {
     private void reach(Clock own, Moment moment) {
         nextTarget = null;
         List<Answer> answers = Binding.answersAt(bindings, moment);
+        isWaiting = answers == null;
         if (answers != null) {
             arrive(own, moment, answers);
             return;
@@ -197,14 +209,32 @@ final class Board {
         }
     }
 
-    /** Hears that a series has skipped the target and knows this later moment. Says whether it will try again from there. */
-    boolean movesOnTo(Moment known, Track track) {
-        if (resumed != null || moves >= MOST_MOVES) {
+    /** Whether it has looked at its present target before, and lacked an answer. */
+    boolean isWaiting() {
+        return isWaiting;
+    }
+
+    /**
+     * Hears that a series has skipped the moment that it asks for, and says whether it can go on without a read.
+     *
+     * @param known a later moment that the series knows; null if it has failed
+     * @param isRestless whether a later moment would probably need yet another series
+     */
+    boolean doesWithout(Series series, @Nullable Moment known, boolean isRestless) {
+        if (resumed != null) {
+            // A client that can be sent whole answers costs less so, and thousands may come at once.
+            startsOver = request.inOrder();
+            return startsOver;
+        }
+        if (known == null
+                || isRestless
+                || moves >= (series.track() instanceof TableTrack ? MOST_MOVES_FOR_A_TABLE : MOST_MOVES)) {
             return false;
         }
         if (nextTarget == null || known.seq() > nextTarget.seq()) {
             nextTarget = known;
-            isOwnVersion = Check.notNull(clock, "the clock").follows(track);
+            isOwnVersion =
+                    series.isSlowed() && Check.notNull(clock, "the clock").follows(series.track());
         }
         return true;
     }
@@ -227,6 +257,7 @@ final class Board {
         boolean isStill = true;
         for (Binding binding : bindings) {
             isStill &= binding.isSettled();
+            binding.onArrived();
         }
         isSettled = isStill;
         isSlowed = !isStill && bindings.stream().anyMatch(Binding::isSlowed);

@@ -27,6 +27,7 @@ final class BoardReader implements Subscription {
     private List<Answer> had;
 
     private @Nullable Page taken;
+    private boolean hasAnswers;
 
     BoardReader(LiveQueries hub, LiveRequest request, Runnable onReady) {
         this.inOrder = request.inOrder();
@@ -42,6 +43,7 @@ final class BoardReader implements Subscription {
 
     void resumeWith(List<Answer> answers) {
         had = answers;
+        hasAnswers = true;
     }
 
     void offer(Page page) {
@@ -72,7 +74,8 @@ final class BoardReader implements Subscription {
             }
             return null;
         }
-        PageTurn turn = new PageTurn(had, page);
+        PageTurn turn = new PageTurn(had, page, !hasAnswers);
+        hasAnswers = true;
         taken = page;
         had = page.answers();
         if (inOrder) {

@@ -8,11 +8,18 @@ import org.jspecify.annotations.Nullable;
 public final class PageTurn extends Update {
     private final List<Answer> before;
     private final List<Answer> after;
+    private final boolean isWhole;
 
-    PageTurn(List<Answer> before, Page page) {
+    PageTurn(List<Answer> before, Page page, boolean isWhole) {
         super(page.moment(), List.of());
         this.before = before;
+        this.isWhole = isWhole;
         this.after = page.answers();
+    }
+
+    /** Whether it starts from no rows, whatever the client has. */
+    public boolean isWhole() {
+        return isWhole;
     }
 
     public Answer answer(int query) {

@@ -29,7 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class Series {
     private static final int LEAST_SPARE_ROWS = 64;
     private static final int MOST_SPARE_ROWS = 16_384;
-    private static final long KEPT_NANOS = Duration.ofSeconds(3).toNanos();
+
+    /** Long enough for the clients of a lost gateway to arrive. */
+    private static final long KEPT_NANOS = Duration.ofSeconds(6).toNanos();
 
     /** In all the answers that are kept, where each counts for {@link #LEAST_SPARE_ROWS} more. */
     private static final int MOST_KEPT_ROWS = 16_384;
@@ -91,13 +93,13 @@ final class Series {
     private @Nullable Subscription subscription;
     private @Nullable Window window;
 
-/** The last answer that was looked up, and its moment. All its boards ask for the same. */
-private @Nullable Known known;
+    /** The last answer that was looked up, and its moment. All its boards ask for the same. */
+    private @Nullable Known known;
 
-private @Nullable Moment knownAt;
+    private @Nullable Moment knownAt;
 
-/** Its newest answer, unless it has failed or is slowed, when more may have happened than it has heard of. */
-private @Nullable Answer settled;
+    /** Its newest answer, unless it has failed or is slowed, when more may have happened than it has heard of. */
+    private @Nullable Answer settled;
 
     private int spareRows = LEAST_SPARE_ROWS;
     private long startedNanos;
@@ -143,8 +145,10 @@ private @Nullable Answer settled;
 
     /** The relation must have a version at the moment. */
     @SuppressWarnings("ReferenceEquality") // A clock gives all its boards one instance.
-Lookup at(Moment moment) {
-if (known != null && moment == knownAt) { return known; }
+    Lookup at(Moment moment) {
+        if (known != null && moment == knownAt) {
+            return known;
+        }
         Frontier wanted = moment.frontier();
         Entry next = null;
         for (Iterator<Entry> newestFirst = log.descendingIterator(); newestFirst.hasNext(); ) {
@@ -152,14 +156,16 @@ if (known != null && moment == knownAt) { return known; }
             if (wanted.covers(entry.from.frontier())) {
                 if (entry.until.covers(wanted) || (next == null ? hasStoodStillUntil(wanted) : next.isUnbroken)) {
                     known = new Known(entry.answer);
-knownAt = moment;
-return known;
+                    knownAt = moment;
+                    return known;
                 }
                 break;
             }
             next = entry;
         }
-        return next != null ? new Skipped(next.from) : hasFailed ? new Skipped(null) : new Later();
+        return next != null
+                ? new Skipped(isSlowed() ? log.getLast().from : next.from)
+                : hasFailed ? new Skipped(null) : new Later();
     }
 
     private boolean hasStoodStillUntil(Frontier wanted) {
@@ -218,7 +224,7 @@ return known;
     private void fail() {
         stop();
         hasFailed = true;
-settled = null;
+        settled = null;
         memory.release();
         env.schedule(
                 Duration.ofNanos(Math.max(0, startedNanos + RESTART_DELAY.toNanos() - env.nanoTime())), this::start);
@@ -302,9 +308,9 @@ settled = null;
                 update.moment(), last != null && isSame ? last.answer : computed.answer, isUnbroken, env.nanoTime()));
         trim();
         hasFailed = false;
-knownAt = null;
-settled = isSlowed() ? null : log.getLast().answer;
-if (!isSame || settled == null) {
+        knownAt = null;
+        settled = isSlowed() ? null : log.getLast().answer;
+        if (!isSame || settled == null) {
             users.forEach(Binding::onChanged);
         }
     }

@@ -56,10 +56,10 @@ public final class SortedRow implements Comparable<SortedRow> {
     }
 
     @Override
-@SuppressWarnings("ReferenceEquality")
-public int compareTo(SortedRow other) {
+    @SuppressWarnings("ReferenceEquality")
+    public int compareTo(SortedRow other) {
         // Two answers of a query share most rows, which then need not be fetched.
-return this == other ? 0 : Arrays.compareUnsigned(bytes, other.bytes);
+        return this == other ? 0 : Arrays.compareUnsigned(bytes, other.bytes);
     }
 
     @Override

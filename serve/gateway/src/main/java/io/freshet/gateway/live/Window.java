@@ -1,6 +1,5 @@
 package io.freshet.gateway.live;
 
-import java.util.Collections;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.Allowance;
@@ -15,6 +14,7 @@ import io.freshet.plan.read.Wanted;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,11 +38,11 @@ final class Window {
     private record Counted(SortedRow row, long count) {}
 
     private final Form form;
-    
-/** Each once, in order. A change touches only the few that a search meets, since each costs a miss of the cache. */
-private final SortedRow[] rows;
 
-private final long[] counts;
+    /** Each once, in order. A change touches only the few that a search meets, since each costs a miss of the cache. */
+    private final SortedRow[] rows;
+
+    private final long[] counts;
 
     /** It has every row up to this one, and none after. Null if it has all. */
     private final @Nullable SortedRow bound;
@@ -53,7 +53,7 @@ private final long[] counts;
     private Window(Form form, SortedRow[] rows, long[] counts, @Nullable SortedRow bound, long count, long bytes) {
         this.form = form;
         this.rows = rows;
-this.counts = counts;
+        this.counts = counts;
         this.bound = bound;
         this.count = count;
         this.bytes = bytes;
@@ -82,7 +82,13 @@ this.counts = counts;
         Window window = empty(query, capacity).plus(read);
         return window.count < capacity || query.first(capacity) instanceof Wanted.All
                 ? window
-                : new Window(window.form, window.rows, window.counts, window.rows[window.rows.length - 1], window.count, window.bytes);
+                : new Window(
+                        window.form,
+                        window.rows,
+                        window.counts,
+                        window.rows[window.rows.length - 1],
+                        window.count,
+                        window.bytes);
     }
 
     long heapBytes() {
@@ -146,64 +152,90 @@ this.counts = counts;
     }
 
     private Window merged(List<Counted> changes) {
- Effort.spend(rows.length / 4);
- SortedRow[] next = new SortedRow[rows.length + changes.size()];
- long[] nextCounts = new long[next.length];
- long size = bytes;
- int length = 0;
- int old = 0;
- for (int changed = 0; changed < changes.size(); ) {
-  SortedRow row = changes.get(changed).row;
-  long sum = 0;
-  for (; changed < changes.size() && changes.get(changed).row.equals(row); changed++) { sum += changes.get(changed).count; }
-  int found = Arrays.binarySearch(rows, old, rows.length, row);
-  int before = found < 0 ? -found - 1 : found;
-  length = copy(old, before, next, nextCounts, length);
-  old = found < 0 ? before : before + 1;
-  sum += found < 0 ? 0 : counts[found];
-  size += (sum == 0 ? 0 : row.heapBytes()) - (found < 0 ? 0 : row.heapBytes());
-  if (sum != 0) { next[length] = row; nextCounts[length++] = sum; }
- }
- return cut(next, nextCounts, copy(old, rows.length, next, nextCounts, length), size);
-}
+        Effort.spend(rows.length / 4);
+        SortedRow[] next = new SortedRow[rows.length + changes.size()];
+        long[] nextCounts = new long[next.length];
+        long size = bytes;
+        int length = 0;
+        int old = 0;
+        for (int changed = 0; changed < changes.size(); ) {
+            SortedRow row = changes.get(changed).row;
+            long sum = 0;
+            for (; changed < changes.size() && changes.get(changed).row.equals(row); changed++) {
+                sum += changes.get(changed).count;
+            }
+            int found = Arrays.binarySearch(rows, old, rows.length, row);
+            int before = found < 0 ? -found - 1 : found;
+            length = copy(old, before, next, nextCounts, length);
+            old = found < 0 ? before : before + 1;
+            sum += found < 0 ? 0 : counts[found];
+            size += (sum == 0 ? 0 : row.heapBytes()) - (found < 0 ? 0 : row.heapBytes());
+            if (sum != 0) {
+                next[length] = row;
+                nextCounts[length++] = sum;
+            }
+        }
+        return cut(next, nextCounts, copy(old, rows.length, next, nextCounts, length), size);
+    }
 
-/** Returns where the copies end. */
-private int copy(int from, int to, SortedRow[] next, long[] nextCounts, int at) {
- System.arraycopy(rows, from, next, at, to - from);
- System.arraycopy(counts, from, nextCounts, at, to - from);
- return at + to - from;
-}
+    /** Returns where the copies end. */
+    private int copy(int from, int to, SortedRow[] next, long[] nextCounts, int at) {
+        System.arraycopy(rows, from, next, at, to - from);
+        System.arraycopy(counts, from, nextCounts, at, to - from);
+        return at + to - from;
+    }
 
-private Window cut(SortedRow[] all, long[] allCounts, int length, long allBytes) {
- int kept = 0;
- long total = 0;
- for (; kept < length && total < form.capacity; kept++) { total += Math.min(allCounts[kept], form.capacity); }
- long size = allBytes;
- for (int i = kept; i < length; i++) { size -= all[i].heapBytes(); }
- if (size > MOST_BYTES) { throw tooBig((MOST_BYTES >> 20) + " MB"); }
- return new Window(form, Arrays.copyOf(all, kept), Arrays.copyOf(allCounts, kept), kept < length ? all[kept - 1] : bound, total, size);
-}
+    private Window cut(SortedRow[] all, long[] allCounts, int length, long allBytes) {
+        int kept = 0;
+        long total = 0;
+        for (; kept < length && total < form.capacity; kept++) {
+            total += Math.min(allCounts[kept], form.capacity);
+        }
+        long size = allBytes;
+        for (int i = kept; i < length; i++) {
+            size -= all[i].heapBytes();
+        }
+        if (size > MOST_BYTES) {
+            throw tooBig((MOST_BYTES >> 20) + " MB");
+        }
+        return new Window(
+                form,
+                Arrays.copyOf(all, kept),
+                Arrays.copyOf(allCounts, kept),
+                kept < length ? all[kept - 1] : bound,
+                total,
+                size);
+    }
 
-/** The rows that the query gives. As in PostgreSQL, those that OFFSET skips can fail too. */
-Answer answer() {
- Effort.spend(rows.length);
- ClosedQuery query = form.query;
- int depth = (int) Math.min(count, query.limit() == 0 ? 0 : query.depth());
- if (depth > ClosedQuery.MOST_ROWS) { throw tooBig(ClosedQuery.MOST_ROWS + " rows"); }
- int offset = (int) Math.min(query.offset(), depth);
- SortedRow[] given = new SortedRow[depth - offset];
- long size = bytes;
- for (int i = 0, place = 0; place < depth; i++) {
-  if (form.canFail) { rows[i].checkValues(); }
-  for (long copy = 0; copy < counts[i] && place < depth; copy++, place++) {
-   if (place >= offset) { given[place - offset] = rows[i]; size += copy == 0 ? 0 : rows[i].heapBytes(); }
-  }
- }
- if (size > MOST_BYTES) { throw tooBig((MOST_BYTES >> 20) + " MB"); }
- return new Answer(Collections.unmodifiableList(Arrays.asList(given)), size);
-}
+    /** The rows that the query gives. As in PostgreSQL, those that OFFSET skips can fail too. */
+    Answer answer() {
+        Effort.spend(rows.length);
+        ClosedQuery query = form.query;
+        int depth = (int) Math.min(count, query.limit() == 0 ? 0 : query.depth());
+        if (depth > ClosedQuery.MOST_ROWS) {
+            throw tooBig(ClosedQuery.MOST_ROWS + " rows");
+        }
+        int offset = (int) Math.min(query.offset(), depth);
+        SortedRow[] given = new SortedRow[depth - offset];
+        long size = bytes;
+        for (int i = 0, place = 0; place < depth; i++) {
+            if (form.canFail) {
+                rows[i].checkValues();
+            }
+            for (long copy = 0; copy < counts[i] && place < depth; copy++, place++) {
+                if (place >= offset) {
+                    given[place - offset] = rows[i];
+                    size += copy == 0 ? 0 : rows[i].heapBytes();
+                }
+            }
+        }
+        if (size > MOST_BYTES) {
+            throw tooBig((MOST_BYTES >> 20) + " MB");
+        }
+        return new Answer(Collections.unmodifiableList(Arrays.asList(given)), size);
+    }
 
-private static SqlException tooBig(String limit) {
+    private static SqlException tooBig(String limit) {
         return new SqlException(
                 SqlState.PROGRAM_LIMIT_EXCEEDED,
                 "a live query may hold " + limit

@@ -109,6 +109,9 @@ final class LiveStream implements AutoCloseable {
             if (kind.equals("event: error")) {
                 throw new Refusal(200, event);
             } else if (kind.isEmpty()) {
+                if (event.path("whole").asBoolean()) {
+                    rows.values().forEach(List::clear);
+                }
                 event.get("changes").forEachEntry(this::apply);
                 frontier = event.get("frontier").asText();
                 return event.get("changes");

@@ -142,8 +142,8 @@ class TokensTest {
             assertThat(end).hasMessageContaining("28000 the token has expired");
             assertThat(Instant.now().plusSeconds(1))
                     .isAfter(brief.build().getExpirationTime().toInstant());
-            assertThat(stream.connect(cluster, 2, bearer(staff("ana@x"))).next())
-                    .isEmpty();
+            stream.connect(cluster, 2, bearer(staff("ana@x"))).next();
+            assertThat(stream.rows("q")).containsExactly("1|1|10");
             assertThatThrownBy(() -> stream.connect(cluster, 2, bearer(staff("bo@x"))))
                     .hasMessageStartingWith("410 72000");
         }

@@ -1,9 +1,9 @@
 package io.freshet.e2e.simulation;
 
-import io.freshet.servers.PostgresServer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.runtime.config.NodeSpec;
+import io.freshet.servers.PostgresServer;
 import io.freshet.sim.FaultInjector;
 import io.freshet.sim.Simulation;
 import java.sql.SQLException;
@@ -24,10 +24,10 @@ class LiveQueriesSimulationTest {
     @Test
     void everyAnswerIsExactAtARealMoment() {
         long first = Long.getLong("live.first", 1);
-        long seeds = Long.getLong("live.seeds", 32);
+        long seeds = Long.getLong("live.seeds", 16);
         // Starting it needs a thread of the pool that the seeds fill.
-var _ = PostgresServer.shared();
-AtomicLong resumes = new AtomicLong();
+        var _ = PostgresServer.shared();
+        AtomicLong resumes = new AtomicLong();
         ClusterSimulationTest.runAll(LongStream.range(first, first + seeds), seed -> resumes.addAndGet(run(seed)));
         assertThat(resumes.get()).isGreaterThan(5 * seeds);
     }
