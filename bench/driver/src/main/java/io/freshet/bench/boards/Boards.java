@@ -1,6 +1,5 @@
 package io.freshet.bench.boards;
 
-import io.freshet.core.Check;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.bench.measure.Clock;
@@ -8,6 +7,7 @@ import io.freshet.bench.measure.Cost;
 import io.freshet.bench.measure.Insides;
 import io.freshet.bench.scenario.Cluster;
 import io.freshet.bench.wire.Endpoint;
+import io.freshet.core.Check;
 import io.freshet.core.Frontier;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -56,7 +56,9 @@ public final class Boards {
             for (String statement : yard.setup()) {
                 sql.execute(statement);
             }
-            long base = Frontier.parse(Check.notNull(connection.unwrap(PGConnection.class).getParameterStatus("freshet.frontier"), "the view's frontier"))
+            long base = Frontier.parse(Check.notNull(
+                            connection.unwrap(PGConnection.class).getParameterStatus("freshet.frontier"),
+                            "the view's frontier"))
                     .position("yard");
             startNanos = System.nanoTime();
             CompletableFuture<?> writing = CompletableFuture.runAsync(

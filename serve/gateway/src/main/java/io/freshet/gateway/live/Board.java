@@ -115,6 +115,9 @@ final class Board {
             CompletableFuture<Moment> confirmed = own.confirm(request.after());
             confirmation = confirmed;
             var _ = confirmed.thenCompose(moment -> onConfirmed(own, moment)).exceptionally(failure -> {
+                if (isClosed) {
+                    return Done.DONE;
+                }
                 SqlError error = Futures.toError(failure);
                 fail(error.state() == SqlState.SNAPSHOT_TOO_OLD ? cannotResume(error.message()) : error);
                 return Done.DONE;
