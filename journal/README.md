@@ -124,6 +124,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [Big steps without lockstep](free-passes.md)
 - [Idle cores, pauses, and a cluster's first big step](first-big-step.md)
 - [Cheaper big steps, and why placing threads doesn't help](cheaper-big-steps.md)
+- [Computing before the commit](computing-before-the-commit.md)
 
 ## Serving clients
 

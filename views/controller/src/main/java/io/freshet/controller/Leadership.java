@@ -142,8 +142,8 @@ final class Leadership {
         Restarts.note(group.memory(), state, desk, env.random());
         droppedTables = new DroppedTables(env, state, probes, desk, command -> propose(command, _ -> {}));
         planner = new Planner(state.moments(), 1 + standbys, env.random());
-        preparations =
-                new Preparations(env, workers, probes::get, state.placement().runs());
+        preparations = new Preparations(
+                env, workers, state.moments(), probes::get, state.placement().runs());
         probes.forEach(this::watchBigTransactions);
         dispatcher = new Dispatcher(workers, succession, preparations, planner.saved(), env::config);
         stores = new StoreAdmin(env, this::confirmLastSeq, new ShardsPast(state));

@@ -45,7 +45,7 @@ final class Preparing {
             pace.request();
         }
         if (stop != null && !(part instanceof Part.Yield order && stop.renew(order))) {
-            stop.lift();
+            stop.withdraw();
             stop = null;
         }
         if (stop == null && part instanceof Part.Yield order) {

@@ -1,6 +1,7 @@
 package io.freshet.worker;
 
 import io.freshet.controller.placement.Part;
+import io.freshet.controller.placement.Upcoming;
 import io.freshet.core.Moment;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
@@ -15,18 +16,27 @@ import org.jspecify.annotations.Nullable;
 final class SealStop {
     private static final Duration TICK = Duration.ofMillis(50);
 
+    /** After the switch the cores go first to the gateways, which have subscribers to tell, and to the source, which applies the seal. */
+    private static final Duration REST = Duration.ofSeconds(1);
+
     private final Env env;
     private final Lead lead;
     private final SourceChanges.Stop stop;
     private Part.Yield order;
     private @Nullable Timer ticker;
+    private Duration waited = Duration.ZERO;
+    private Duration rested = Duration.ZERO;
+    private boolean isWithdrawn;
     private boolean isLifted;
 
     SealStop(Env env, Part.Yield order, StepInput gate, Lead lead) {
         this.env = env;
         this.order = order;
         this.lead = lead;
-        this.stop = gate.stopAtSeal(order.upcoming(), this::met);
+        this.stop = switch (order.upcoming()) {
+            case Upcoming.Commit commit -> gate.stopAtSeal(commit, this::met);
+            case Upcoming.Midnight midnight -> lead.stopAt(midnight.atMicros(), this::met);
+        };
     }
 
     /** Takes a later order, and returns false if that is about another transaction. */
@@ -36,6 +46,14 @@ final class SealStop {
         }
         order = later;
         return true;
+    }
+
+    /** The order no longer stands. */
+    void withdraw() {
+        isWithdrawn = true;
+        if (ticker == null) {
+            lift();
+        }
     }
 
     void lift() {
@@ -50,13 +68,20 @@ final class SealStop {
 
     private void met(Moment step) {
         lead.leaveToShadow(step);
-        long began = env.nanoTime();
         if (ticker == null && !isLifted) {
-            ticker = env.every(TICK, () -> {
-                if (!lead.seesShadow() || (env.nanoTime() - began) / 1_000_000 >= order.patienceMillis()) {
-                    lift();
-                }
-            });
+            ticker = env.every(TICK, this::tick);
+        }
+    }
+
+    private void tick() {
+        waited = waited.plus(TICK);
+        if (lead.isMakingUp() && !lead.isUrgent()) {
+            rested = rested.plus(TICK);
+            if (rested.compareTo(REST) >= 0) {
+                lift();
+            }
+        } else if (isWithdrawn || !lead.seesShadow() || waited.toMillis() >= order.patienceMillis()) {
+            lift();
         }
     }
 }

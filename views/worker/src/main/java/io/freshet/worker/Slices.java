@@ -104,9 +104,7 @@ final class Slices {
         long leastBytes = freePasses == null ? 0 : (long) count * PIECE_BYTES;
         freePasses = null;
         Stages stages = new Stages(
-                portion.moment(),
-                leastBytes,
-                slice -> fed(slice, portion.moment()).beginPass(portion.more()));
+                portion.moment(), leastBytes, slice -> fed(slice, portion).beginPass(portion.more()));
         run(stages, Math.max(portion.bytes(), leastBytes), priority, done);
     }
 
@@ -125,7 +123,7 @@ final class Slices {
                 env,
                 scheduler,
                 count,
-                (place, input) -> freePass(slices.get(place), first.moment(), input),
+                (place, input) -> freePass(slices.get(place), first, input),
                 place -> slices.get(place).received.stream().anyMatch(rows -> !rows.isEmpty()),
                 onPass,
                 done);
@@ -222,6 +220,19 @@ final class Slices {
                 done);
     }
 
+    /** Looks at the first slice's dataflow, for some milliseconds. */
+    void lookAtFirst(Consumer<RangeDataflow> look, Runnable done) {
+        run(
+                place -> {
+                    if (place == 0) {
+                        look.accept(slices.getFirst().dataflow);
+                    }
+                },
+                0,
+                Priority.SPARE,
+                done);
+    }
+
     /** Does long work on every slice's dataflow, which is given with its place in the range. */
     void forEach(ObjIntConsumer<RangeDataflow> work, Priority priority, Runnable done) {
         run(place -> work.accept(slices.get(place).dataflow, place), (long) count * PIECE_BYTES, priority, done);
@@ -303,9 +314,9 @@ final class Slices {
         byInput.forEach((input, batches) -> slice.dataflow.feed(input, RowBatch.concat(batches)));
     }
 
-    private static RangeDataflow fed(Slice slice, Moment step) {
-        if (step.frontier().has(Frontier.TIME)) {
-            slice.dataflow.setTime(step.nowMicros());
+    private static RangeDataflow fed(Slice slice, StepInput.Portion portion) {
+        if (portion.moment().frontier().has(Frontier.TIME)) {
+            slice.dataflow.setTime(portion.nowMicros());
         }
         feed(slice);
         slice.stage = 0;
@@ -324,9 +335,9 @@ final class Slices {
         return all;
     }
 
-    private void freePass(Slice slice, Moment step, List<StepInput.Chunk> input) {
+    private void freePass(Slice slice, StepInput.Portion first, List<StepInput.Chunk> input) {
         slice.input.addAll(input);
-        runStage(slice, each -> fed(each, step).beginFreePass());
+        runStage(slice, each -> fed(each, first).beginFreePass());
         while (!slice.sent.isEmpty()) {
             receive(slice.sent, slice.stage);
             runStage(slice, Slices::laterStage);
@@ -334,7 +345,7 @@ final class Slices {
         // It must all be taken or none. What is too much to hold waits for the job's end, and then goes piece by piece.
         if (slice.dataflow.isOutputWithin(freeOutputBytes)) {
             while (hasOutput(slice)) {
-                takeOutput(slice, step);
+                takeOutput(slice, first.moment());
             }
         }
     }

@@ -53,6 +53,7 @@ public final class WorkerNode implements Node {
                 env, env.config().names(Role.CONTROLLER), Work.PROTOCOL, new Session(), cadence.slowness());
         this.loadReportedAt = env.nanoTime();
         this.turns = id.hashCode();
+        Milestone.register(env);
         env.onMembership(this::obeyPending);
         Calls.serve(env.network(), Profiling.PROTOCOL, this::profile);
         long idleTurns = cadence.idleKeepAlive().dividedBy(cadence.keepAlive());

@@ -20,6 +20,22 @@ class StateBudgetTest {
     }
 
     @Test
+    void aShadowStopsFirstAndNoOtherRangeStopsForIt() {
+        StateBudget budget = new StateBudget(100 * MB);
+        StateBudget.Share holder = budget.open();
+        StateBudget.Share shadow = budget.open();
+        shadow.setShadow(true);
+        holder.hold(60 * MB);
+        shadow.hold(35 * MB);
+
+        holder.hold(90 * MB);
+        assertThatThrownBy(() -> shadow.hold(37 * MB)).isInstanceOf(SqlException.class);
+
+        shadow.setShadow(false);
+        assertThatThrownBy(() -> holder.hold(92 * MB)).isInstanceOf(SqlException.class);
+    }
+
+    @Test
     void onlyTheBiggestRangeStopsAndItsMemoryIsThenFree() {
         StateBudget budget = new StateBudget(100 * MB);
         StateBudget.Share small = budget.open();

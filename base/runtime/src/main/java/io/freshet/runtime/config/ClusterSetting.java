@@ -95,7 +95,7 @@ public final class ClusterSetting<T> {
     public static final ClusterSetting<Long> SOURCE_DATA_BYTES = bytes("source.data_bytes", ANY);
     public static final ClusterSetting<Long> SOURCE_TRANSACTION_BYTES = bytes("source.transaction_bytes", ANY);
     public static final ClusterSetting<Long> SOURCE_PREPARE_ROWS =
-            count("source.prepare_rows", 1_000_000_000, 1, Long.MAX_VALUE);
+            count("source.prepare_rows", 50_000, 1, Long.MAX_VALUE);
     public static final ClusterSetting<Long> SOURCE_WINDOW_BYTES =
             bytes("source.window_bytes", Math.min(Heap.FOR_CACHES / 8, 256 * MB));
     public static final ClusterSetting<Long> SOURCE_DIRECT_REPLICAS =

@@ -6,6 +6,8 @@ import io.freshet.core.Frontier;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.e2e.simulation.Shippers.Bulk;
+import io.freshet.expr.Exprs;
+import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
@@ -25,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +93,10 @@ class BigTransactionsSimulationTest {
         final Map<String, MeterRegistry> meters = new TreeMap<>();
 
         Trial(long seed, int standbys) {
+            this(seed, standbys, false);
+        }
+
+        Trial(long seed, int standbys, boolean readsTheClock) {
             scenario = new Scenario(
                     seed,
                     standbys,
@@ -100,7 +107,7 @@ class BigTransactionsSimulationTest {
             random = sim.random();
             scenario.watchNodes(env -> ((CompositeMeterRegistry) env.metrics())
                     .add(meters.computeIfAbsent(env.self().name(), _ -> new SimpleMeterRegistry())));
-            shippers = new Shippers(scenario);
+            shippers = new Shippers(scenario, readsTheClock);
             sim.runUntil(shippers::isSettled, RECOVERY);
         }
 
@@ -116,10 +123,14 @@ class BigTransactionsSimulationTest {
 
         /** Runs until some group has reached the stage, and returns false if none does. */
         boolean reach(Stage stage) {
+            return reach(stage, Duration.ofSeconds(4));
+        }
+
+        boolean reach(Stage stage, Duration within) {
             Counter[] counters = counters(stage).toArray(Counter[]::new);
             double before = count(stage);
             boolean[] state = new boolean[2];
-            sim.after(Duration.ofSeconds(4), () -> state[0] = true);
+            sim.after(within, () -> state[0] = true);
             sim.runUntil(() -> {
                 double now = 0;
                 for (Counter counter : counters) {
@@ -133,6 +144,22 @@ class BigTransactionsSimulationTest {
 
         Bulk send(boolean loads) {
             return shippers.sendBulk(gateway(), random.nextInt(3) == 0 ? "b" : "a", random.nextInt(1, 4), loads);
+        }
+
+        Bulk load(int... lots) {
+            List<Bulk> all = IntStream.of(lots)
+                    .mapToObj(lot -> shippers.sendBulk(scenario.clients(), "a", lot, true))
+                    .toList();
+            awaitAnswers(all);
+            return all.getLast();
+        }
+
+        Duration untilExpiry(int lot) {
+            long leftMicros = Cargo.expiryMicros(lot)
+                    - Cargo.expiryMicros(0)
+                    + 8_000_000
+                    - sim.elapsed().toNanos() / 1000;
+            return Duration.ofNanos(1000 * Math.max(0, leftMicros));
         }
 
         Clients gateway() {
@@ -296,6 +323,88 @@ class BigTransactionsSimulationTest {
             assertThat(trial.shippers.skippedMoments).isZero();
             trial.check();
         });
+    }
+
+    /** Three lots expire six seconds apart. One seed in three has no fault, and must switch at each. */
+    @Test
+    void midnightIsComputedAheadUnderFaultsToo() {
+        long first = Long.getLong("big.first", 1);
+        ClusterSimulationTest.runAll(LongStream.range(first, first + Long.getLong("big.seeds", 40) / 3), seed -> {
+            Trial trial = new Trial(seed, seed % 6 == 5 ? 0 : 1, true);
+            trial.shippers.connectSubscribers(trial.scenario.clients());
+            Bulk last = trial.load(1, 2, 3);
+            for (int lot = 1; lot <= 3; lot++) {
+                if (seed % 3 == 0) {
+                    trial.sim.runFor(trial.untilExpiry(lot).minusMillis(100));
+                    assertThat(trial.reach(Stage.SWITCHED, Duration.ofMillis(500)))
+                            .as("a switch for lot %d", lot)
+                            .isTrue();
+                    continue;
+                }
+                trial.reach(
+                        trial.pick(List.of(Stage.values())),
+                        trial.untilExpiry(lot).plusMillis(300));
+                List<Bulk> open = new ArrayList<>();
+                Runnable repair = trial.deal(
+                        trial.pick(List.of(Blow.values())),
+                        trial.node(trial.pick(List.of(Victim.values())), last),
+                        last,
+                        open);
+                trial.sim.runFor(Duration.ofMillis(trial.random.nextInt(3000)));
+                repair.run();
+                trial.awaitAnswers(open);
+            }
+            trial.sim.runFor(trial.untilExpiry(4));
+            trial.check();
+        });
+    }
+
+    @Test
+    void aRowThatFailsAndNeverCommitsIsShownToNobody() {
+        Trial trial = new Trial(6, 1);
+        ViewDef view = trial.scenario
+                .execute("CREATE MATERIALIZED VIEW fails AS SELECT 1 / (id - 100) FROM a.cargo")
+                .view("fails")
+                .orElseThrow();
+        Clients gateway = trial.scenario.clients();
+        trial.sim.runUntil(() -> gateway.controller().isSettled(view.id()));
+        trial.sim.runFor(Duration.ofSeconds(3));
+        Bulk bulk = trial.shippers.sendBulk(gateway, "a", 1, true);
+        assertThat(trial.reach(Stage.LAST_PIECE)).isTrue();
+        // The leader doesn't hear that the shadows are ready.
+        trial.sim.network().omit((protocol, _) -> protocol.startsWith("controller/work"));
+        for (int read = 0; read < 10; read++) {
+            trial.sim.runFor(Duration.ofMillis(100));
+            trial.scenario.await(gateway.mirror.read(view, Exprs.TRUE, Frontier.EMPTY));
+        }
+        assertThat(bulk.sent().isAnswered).isFalse();
+        trial.deal(Blow.CANCEL, trial.node(Victim.PRIMARY, bulk), bulk, List.of());
+        trial.sim.network().omit((_, _) -> false);
+        trial.awaitAnswers(List.of(bulk));
+        assertThat(bulk.sent().isRefused).isTrue();
+        trial.check();
+        assertThat(trial.scenario
+                        .await(gateway.mirror.read(
+                                view,
+                                Exprs.TRUE,
+                                trial.shippers.record.acknowledged().restrict(view.sources())))
+                        .rows())
+                .isNotEmpty();
+    }
+
+    @Test
+    void aShadowThatGetsNowhereKeepsTheCommitWaitingForSecondsOnly() {
+        Trial trial = new Trial(6, 1);
+        Bulk bulk = trial.send(true);
+        assertThat(trial.reach(Stage.CHECKPOINT)).isTrue();
+        trial.sim
+                .config()
+                .names(Role.WORKER)
+                .forEach(worker -> trial.sim.node(worker).setTaskTime(Duration.ofSeconds(15)));
+        Duration since = trial.sim.elapsed();
+        trial.awaitAnswers(List.of(bulk));
+        assertThat(bulk.sent().position).isPositive();
+        assertThat(trial.sim.elapsed().minus(since)).isBetween(Duration.ofSeconds(1), Duration.ofSeconds(12));
     }
 
     @ParameterizedTest

@@ -1,5 +1,6 @@
 package io.freshet.e2e.simulation;
 
+import java.time.Instant;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -36,12 +37,18 @@ enum Cargo {
         return totals(a.cargo())
                 .filter(group -> others.containsKey(group.get(0)))
                 .map(group -> List.of(group.get(0), group.get(1) * others.get(group.get(0))));
-    });
+    }),
+    /** The rows of lot n leave it at once, 8 + 6n seconds after a simulation begins. */
+    UNEXPIRED(
+            "SELECT id, v FROM a.cargo WHERE timestamptz '2027-01-01 00:00:08+00' + (id / 60) * interval '6 seconds' > now()",
+            (a, _) -> a.cargo().stream()
+                    .filter(row -> expiryMicros(row.id() / Shippers.LOT) > a.nowMicros())
+                    .map(row -> List.of(row.id(), row.v())));
 
     record Row(long id, long k, long v) {}
 
-    /** One source at one position. */
-    record Tables(Collection<Row> cargo, Collection<Row> tags) {}
+    /** One source at one position and time. */
+    record Tables(Collection<Row> cargo, Collection<Row> tags, long nowMicros) {}
 
     private interface Recomputation {
         Stream<List<Long>> over(Tables a, Tables b);
@@ -61,6 +68,10 @@ enum Cargo {
         Map<List<Long>, Long> rows = new HashMap<>();
         recomputation.over(a, b).forEach(row -> rows.merge(row, 1L, Long::sum));
         return rows;
+    }
+
+    static long expiryMicros(long lot) {
+        return (Instant.parse("2027-01-01T00:00:08Z").getEpochSecond() + 6 * lot) * 1_000_000;
     }
 
     private static Stream<List<Long>> totals(Collection<Row> rows) {

@@ -3,6 +3,7 @@ package io.freshet.e2e.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.core.Frontier;
+import io.freshet.core.Moment;
 import io.freshet.e2e.simulation.Cargo.Row;
 import io.freshet.e2e.simulation.Cargo.Tables;
 import java.util.ArrayList;
@@ -40,7 +41,7 @@ final class CargoRecord {
         }
     }
 
-    private record Version(Cargo kind, Frontier frontier) {}
+    private record Version(Cargo kind, Frontier frontier, long nowMicros) {}
 
     private final List<Sent> sent = new ArrayList<>();
     private final Map<Version, Map<List<Long>, Long>> shown = new LinkedHashMap<>();
@@ -72,12 +73,15 @@ final class CargoRecord {
         return furthestShown.getOrDefault(view, Frontier.EMPTY);
     }
 
-    void show(long view, Cargo kind, Frontier floor, Frontier frontier, Map<List<Long>, Long> rows) {
+    void show(long view, Cargo kind, Frontier floor, Moment moment, Map<List<Long>, Long> rows) {
+        Frontier frontier = moment.frontier();
+        long nowMicros = frontier.has(Frontier.TIME) ? moment.nowMicros() : 0;
         assertThat(frontier.covers(floor))
                 .as("%s was shown at %s after %s", kind, frontier, floor)
                 .isTrue();
         furthestShown.merge(view, frontier, Frontier::join);
-        Map<List<Long>, Long> first = shown.computeIfAbsent(new Version(kind, frontier), _ -> Map.copyOf(rows));
+        Map<List<Long>, Long> first =
+                shown.computeIfAbsent(new Version(kind, frontier, nowMicros), _ -> Map.copyOf(rows));
         if (!first.equals(rows)) {
             assertThat(rows).as("%s at %s, shown twice", kind, frontier).isEqualTo(first);
         }
@@ -103,8 +107,8 @@ final class CargoRecord {
 
     private Optional<String> firstWrongAnswer(NavigableMap<Long, Tables> a, NavigableMap<Long, Tables> b) {
         for (Map.Entry<Version, Map<List<Long>, Long>> answer : shown.entrySet()) {
-            Frontier frontier = answer.getKey().frontier();
-            Map<List<Long>, Long> right = answer.getKey().kind().over(at(a, "a", frontier), at(b, "b", frontier));
+            Version version = answer.getKey();
+            Map<List<Long>, Long> right = version.kind().over(at(a, "a", version), at(b, "b", version));
             if (!right.equals(answer.getValue())) {
                 return Optional.of(answer + " should be " + right);
             }
@@ -112,9 +116,11 @@ final class CargoRecord {
         return Optional.empty();
     }
 
-    private static Tables at(NavigableMap<Long, Tables> history, String source, Frontier frontier) {
-        return history.floorEntry(frontier.has(source) ? frontier.position(source) : 0)
+    private static Tables at(NavigableMap<Long, Tables> history, String source, Version version) {
+        Frontier frontier = version.frontier();
+        Tables tables = history.floorEntry(frontier.has(source) ? frontier.position(source) : 0)
                 .getValue();
+        return new Tables(tables.cargo(), tables.tags(), version.nowMicros());
     }
 
     /** The source's tables by position, for each order that agrees with what clients were told. */
@@ -150,10 +156,10 @@ final class CargoRecord {
     private static NavigableMap<Long, Tables> replay(NavigableMap<Long, Sent> commits) {
         NavigableMap<Long, Row> cargo = new TreeMap<>();
         NavigableMap<Long, Row> tags = new TreeMap<>();
-        NavigableMap<Long, Tables> history = new TreeMap<>(Map.of(0L, new Tables(List.of(), List.of())));
+        NavigableMap<Long, Tables> history = new TreeMap<>(Map.of(0L, new Tables(List.of(), List.of(), 0)));
         commits.forEach((position, commit) -> {
             commit.edits.forEach(edit -> edit.applyTo(edit.table().equals("tags") ? tags : cargo));
-            history.put(position, new Tables(List.copyOf(cargo.values()), List.copyOf(tags.values())));
+            history.put(position, new Tables(List.copyOf(cargo.values()), List.copyOf(tags.values()), 0));
         });
         return history;
     }

@@ -34,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** The clients of the {@link Cargo} views: small commits all the time, big ones on request, and readers and subscribers on every gateway. */
 final class Shippers {
@@ -47,6 +48,7 @@ final class Shippers {
 
     final CargoRecord record;
     private final Scenario scenario;
+    private final Cargo[] offered;
     private final RandomGenerator random;
     private final Map<ViewDef, Cargo> permanent = new LinkedHashMap<>();
     private final Map<Long, Cargo> kinds = new HashMap<>();
@@ -58,7 +60,10 @@ final class Shippers {
     /** Reads at one moment that were refused, because a view had no such version. */
     int skippedMoments;
 
-    Shippers(Scenario scenario) {
+    Shippers(Scenario scenario, boolean readsTheClock) {
+        this.offered = Stream.of(Cargo.values())
+                .filter(kind -> readsTheClock || kind != Cargo.UNEXPIRED)
+                .toArray(Cargo[]::new);
         this.scenario = scenario;
         this.random = scenario.sim.random();
         scenario.loaded = false;
@@ -67,7 +72,7 @@ final class Shippers {
             scenario.execute("CREATE TABLE " + source + ".tags (id bigint PRIMARY KEY, k bigint, v bigint)");
             scenario.execute("CREATE TABLE " + source + ".marks (id bigint PRIMARY KEY)");
         }
-        for (Cargo kind : Cargo.values()) {
+        for (Cargo kind : offered) {
             ViewDef view = scenario.execute(definitionOf(kind)).views().stream()
                     .filter(each -> each.name().equals("cargo_" + viewsMade))
                     .findFirst()
@@ -121,7 +126,7 @@ final class Shippers {
                 .findFirst()
                 .<List<CatalogChange>>map(view -> List.of(new CatalogChange.DropView(view.id())))
                 .orElseGet(() -> {
-                    Cargo kind = anyOf(Cargo.values());
+                    Cargo kind = anyOf(offered);
                     List<CatalogChange> create = scenario.define(definitionOf(kind));
                     kinds.put(
                             ((CatalogChange.CreateView) create.getFirst())
@@ -279,7 +284,7 @@ final class Shippers {
                 view.id(),
                 kinds.get(view.id()),
                 floor,
-                rows.moment().frontier(),
+                rows.moment(),
                 History.accumulate(new HashMap<>(), rows.rows()));
     }
 
@@ -304,8 +309,7 @@ final class Shippers {
             Frontier floor = subscriber.frontier == null ? Frontier.EMPTY : subscriber.frontier;
             History.accumulate(subscriber.rows, update.changes());
             subscriber.frontier = update.moment().frontier();
-            record.show(
-                    subscriber.view.id(), kinds.get(subscriber.view.id()), floor, subscriber.frontier, subscriber.rows);
+            record.show(subscriber.view.id(), kinds.get(subscriber.view.id()), floor, update.moment(), subscriber.rows);
         }
     }
 }

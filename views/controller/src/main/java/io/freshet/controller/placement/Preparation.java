@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One big transaction, from when its source first lists it until its last shadow has gone. */
+/** One big change, from when the leader first hears of it until its last shadow has gone. */
 final class Preparation {
     /** A group whose shadow is lost gets one more. */
     private static final int TRIES = 2;
@@ -19,19 +19,41 @@ final class Preparation {
     /** A holder would do no better with a row than this. */
     private static final long NANOS_A_ROW = 3000;
 
+    private final Upcoming upcoming;
     private final Map<Long, Integer> losses = new HashMap<>();
     private final Set<Long> declined = new HashSet<>();
     private @Nullable BigTransaction latest;
+    private long rows;
+    private boolean wasListed;
     private boolean isListed;
     private boolean isReleased;
     private Duration listedAt;
+    private Duration grewAt;
 
-    Preparation(Duration now) {
+    Preparation(Upcoming upcoming, Duration now) {
+        this.upcoming = upcoming;
         this.listedAt = now;
+        this.grewAt = now;
     }
 
     void listed(BigTransaction transaction, Duration now) {
+        if (transaction.isLogged() || latest == null || latest.loggedThrough() != transaction.loggedThrough()) {
+            grewAt = now;
+        }
         latest = transaction;
+        rows = transaction.rows();
+        listed(now);
+    }
+
+    /** Its time has yet to come. */
+    void foreseen(long leastRows, Duration now) {
+        rows = Math.max(rows, leastRows);
+        grewAt = now;
+        listed(now);
+    }
+
+    private void listed(Duration now) {
+        wasListed = true;
         isListed = true;
         listedAt = now;
     }
@@ -40,9 +62,9 @@ final class Preparation {
         isListed = false;
     }
 
-    /** Whether its source has dropped it from its list, because it has committed, been discarded or lost its primary. */
+    /** Whether its time has come, or its source has dropped it from its list because it has committed, been discarded or lost its primary. */
     boolean hasEnded() {
-        return latest != null && !isListed;
+        return wasListed && !isListed;
     }
 
     boolean isListed() {
@@ -53,7 +75,12 @@ final class Preparation {
         return listedAt;
     }
 
-    /** Whether its seal still waits for the controller's word. */
+    /** When it last got a piece, unless it needs no more. A followed database's transaction may stay open and idle for hours. */
+    Duration grewAt() {
+        return grewAt;
+    }
+
+    /** Whether it is still to come, and the controller has not let it. */
     boolean isHeld() {
         return isListed && !isReleased;
     }
@@ -67,11 +94,13 @@ final class Preparation {
     }
 
     long rows() {
-        return latest == null ? 0 : latest.rows();
+        return rows;
     }
 
-    boolean isReadBy(Run run) {
-        return latest != null && latest.tables().stream().anyMatch(run.tableRows()::containsKey);
+    boolean concerns(Run run) {
+        return upcoming instanceof Upcoming.Midnight midnight
+                ? midnight.group() == run.group()
+                : latest != null && latest.tables().stream().anyMatch(run.tableRows()::containsKey);
     }
 
     void shadowLost(long group) {
@@ -93,6 +122,10 @@ final class Preparation {
 
     /** The part of the pieces so far that a shadow has read. */
     double share(ShadowWatch shadow) {
+        if (upcoming instanceof Upcoming.Midnight) {
+            // It takes them all in one step, of which only the end is seen.
+            return shadow.isMirrored() ? 1 : shadow.through() > 0 ? 0.5 : 0;
+        }
         if (latest == null || latest.loggedThrough() <= latest.id().start()) {
             return 0;
         }

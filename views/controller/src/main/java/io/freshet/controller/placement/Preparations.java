@@ -1,12 +1,13 @@
 package io.freshet.controller.placement;
 
+import io.freshet.controller.moments.MomentLog;
 import io.freshet.controller.placement.Group.Member;
 import io.freshet.controller.placement.RangeReport.Phase;
+import io.freshet.core.Moment;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ShardMap;
 import io.freshet.source.BigTransaction;
 import io.freshet.source.SourceProbe;
-import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,13 +15,16 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Gives each group that reads a big transaction's tables a shadow, and holds the seal until those are ready. Every group takes the
@@ -35,15 +39,23 @@ public final class Preparations {
     /** Nor for one that has been late for this long anyway. */
     private static final Duration LATE = Duration.ofSeconds(2);
 
+    /** A transaction that has had no piece for this long loses its shadows, until it has another. */
+    private static final Duration IDLE = Duration.ofMinutes(1);
+
+    /** No run foresees so far, unless the time has since been set back. */
+    private static final long FURTHEST_MICROS = 120_000_000;
+
     /** The checkpoint that a group's next shadow waits for. */
     private record Request(Upcoming upcoming, long origin, long number, Duration askedAt) {}
 
     private final Env env;
+    private final ShadowCounters counters;
     private final Workers workers;
+    private final MomentLog moments;
     private final Function<String, @Nullable SourceProbe> probes;
 
     /** In the order of their turns. */
-    private final Map<Upcoming, Preparation> preparations = new LinkedHashMap<>();
+    private final SequencedMap<Upcoming, Preparation> preparations = new LinkedHashMap<>();
 
     // These go by group.
     private final Map<Long, ShadowWatch> shadows = new LinkedHashMap<>();
@@ -57,8 +69,15 @@ public final class Preparations {
     private Duration now = Duration.ZERO;
 
     /** {@code runs} are those that an earlier leader left, whose shadows keep their turns. */
-    public Preparations(Env env, Workers workers, Function<String, @Nullable SourceProbe> probes, List<Run> runs) {
+    public Preparations(
+            Env env,
+            Workers workers,
+            MomentLog moments,
+            Function<String, @Nullable SourceProbe> probes,
+            List<Run> runs) {
+        this.moments = moments;
         this.env = env;
+        this.counters = ShadowCounters.in(env.metrics());
         this.workers = workers;
         this.probes = probes;
         placed(runs);
@@ -75,12 +94,12 @@ public final class Preparations {
     /** Takes a source's open transactions, and renews the holds on their seals. */
     public void heard(String source, List<BigTransaction> open) {
         preparations.forEach((upcoming, preparation) -> {
-            if (upcoming.source().equals(source)) {
+            if (upcoming instanceof Upcoming.Commit commit && commit.source().equals(source)) {
                 preparation.unlisted();
             }
         });
         for (BigTransaction transaction : open) {
-            Upcoming upcoming = new Upcoming(source, transaction.id());
+            Upcoming.Commit upcoming = new Upcoming.Commit(source, transaction.id());
             Preparation preparation = preparationOf(upcoming);
             preparation.listed(transaction, now);
             tellSource(upcoming, preparation.isHeld());
@@ -155,6 +174,7 @@ public final class Preparations {
 
     /** Reads the workers' reports, asks for checkpoints, and releases the seals that have nothing left to wait for. */
     public void observe(List<Group> groups) {
+        watchTheClock(groups);
         shadows.values().forEach(shadow -> shadow.observe(workers.readiness(shadow.run()), now));
         preparations
                 .entrySet()
@@ -168,6 +188,12 @@ public final class Preparations {
             lateSince.clear();
             return;
         }
+        for (Upcoming upcoming : List.copyOf(preparations.keySet())) {
+            if (hasPassed(STALL, preparationOf(upcoming).grewAt())) {
+                // An idle transaction keeps no other waiting.
+                preparations.putLast(upcoming, preparationOf(upcoming));
+            }
+        }
         for (Group group : groups) {
             if (group.speaker().health().waitingFor() == null) {
                 lateSince.remove(group.id());
@@ -178,14 +204,15 @@ public final class Preparations {
             noteSuccessors(group, groups);
         }
         preparations.forEach((upcoming, preparation) -> {
-            if (preparation.isHeld()
+            if (upcoming instanceof Upcoming.Commit commit
+                    && preparation.isHeld()
                     && preparation.isLogged()
                     && groups.stream().noneMatch(group -> isAwaited(group, upcoming, groups))) {
-                release(upcoming, groups);
+                release(commit, groups);
             }
-            SourceProbe probe = probes.apply(upcoming.source());
-            if (probe != null) {
-                probe.noteComputed(upcoming.id(), computedThrough(upcoming, groups));
+            if (upcoming instanceof Upcoming.Commit commit
+                    && probes.apply(commit.source()) instanceof SourceProbe probe) {
+                probe.noteComputed(commit.id(), computedThrough(upcoming, groups));
             }
         });
     }
@@ -200,6 +227,31 @@ public final class Preparations {
                 .orElse(Long.MAX_VALUE);
     }
 
+    /** A group keeps to the first midnight that one of its runs has foreseen, since they may differ a little. */
+    private void watchTheClock(List<Group> groups) {
+        Map<Long, Upcoming.Midnight> known = new HashMap<>();
+        preparations.forEach((upcoming, preparation) -> {
+            if (upcoming instanceof Upcoming.Midnight midnight) {
+                preparation.unlisted();
+                known.put(midnight.group(), midnight);
+            }
+        });
+        for (Group group : groups) {
+            Foreseen foreseen = group.members().stream()
+                    .map(member -> workers.foreseen(member.run()))
+                    .filter(Objects::nonNull)
+                    .max(Comparator.comparingLong(Foreseen::atMicros))
+                    .orElse(null);
+            Upcoming.Midnight next = known.getOrDefault(
+                    group.id(), foreseen == null ? null : new Upcoming.Midnight(group.id(), foreseen.atMicros()));
+            Moment latest = next == null ? null : moments.latest(group.sources());
+            long aheadMicros = next == null || latest == null ? 0 : next.atMicros() - latest.nowMicros();
+            if (next != null && aheadMicros > 0 && aheadMicros < FURTHEST_MICROS) {
+                preparationOf(next).foreseen(foreseen == null ? 0 : foreseen.rows(), now);
+            }
+        }
+    }
+
     private void noteSuccessors(Group group, List<Group> groups) {
         ShadowWatch shadow = shadows.get(group.id());
         if (shadow != null && group.superseded() && (group.isPublishing() || keepsLeasesFrom(group))) {
@@ -212,11 +264,11 @@ public final class Preparations {
         }
     }
 
-    private void release(Upcoming upcoming, List<Group> groups) {
+    private void release(Upcoming.Commit upcoming, List<Group> groups) {
         Preparation preparation = preparationOf(upcoming);
         List<Long> unready = groups.stream()
                 .filter(group -> group.isPublishing()
-                        && preparation.isReadBy(group.speaker().run()))
+                        && preparation.concerns(group.speaker().run()))
                 .map(Group::id)
                 .filter(group -> shadows.values().stream()
                         .noneMatch(shadow -> shadow.run().group() == group
@@ -224,18 +276,14 @@ public final class Preparations {
                                 && shadow.isReady(now)))
                 .toList();
         if (unready.isEmpty()) {
-            LOG.info("Every group is ready for {}", upcoming);
+            LOG.atLevel(shadows.isEmpty() ? Level.DEBUG : Level.INFO).log("Every group is ready for {}", upcoming);
         } else {
             LOG.warn(
                     "Groups {} have not computed {} ahead, so their views will lag once it commits. Check their workers.",
                     unready,
                     upcoming);
         }
-        Counter.builder("freshet.seals.released")
-                .description("Big transactions that were let commit, by whether every group had computed them ahead")
-                .tag("prepared", Boolean.toString(unready.isEmpty()))
-                .register(env.metrics())
-                .increment();
+        (unready.isEmpty() ? counters.prepared() : counters.unprepared()).increment();
         preparation.release();
         tellSource(upcoming, false);
     }
@@ -251,12 +299,14 @@ public final class Preparations {
                 LOG.info("Run {} of group {} has computed {} ahead", run.id(), run.group(), shadow.upcoming());
                 stopped.add(run.id());
                 started.add(run.sealed());
-                count("sealed");
+                counters.sealed().increment();
             } else if (reason != null) {
                 LOG.info("Run {} of group {} gives up {}: {}", run.id(), run.group(), shadow.upcoming(), reason);
                 stopped.add(run.id());
-                preparationOf(shadow).shadowLost(run.group());
-                count("dropped");
+                if (!workers.health(run).isSound()) {
+                    preparationOf(shadow).shadowLost(run.group());
+                }
+                counters.dropped().increment();
             }
         }
         groups.forEach(group -> newShadow(group).ifPresent(started::add));
@@ -288,7 +338,7 @@ public final class Preparations {
                 group.id(),
                 shadow.workerNames(),
                 request.upcoming());
-        count("started");
+        counters.started().increment();
         return Optional.of(shadow);
     }
 
@@ -310,7 +360,7 @@ public final class Preparations {
                     ? "it is making no headway"
                     : null;
         }
-        return nextFor(group, groups).equals(Optional.of(shadow.upcoming())) ? null : "another is first";
+        return nextFor(group, groups).equals(Optional.of(shadow.upcoming())) ? null : "it is idle, or another is first";
     }
 
     private void askForCheckpoint(Group group, List<Group> groups) {
@@ -355,8 +405,9 @@ public final class Preparations {
     private boolean wants(Group group, Upcoming upcoming, List<Group> groups) {
         Preparation preparation = preparationOf(upcoming);
         return preparation.isHeld()
-                && preparation.isReadBy(group.speaker().run())
+                && preparation.concerns(group.speaker().run())
                 && preparation.hasTriesLeft(group.id())
+                && !hasPassed(IDLE, preparation.grewAt())
                 && canFork(group, groups);
     }
 
@@ -380,7 +431,8 @@ public final class Preparations {
         ShadowWatch shadow = shadows.get(group.id());
         if (shadow != null) {
             boolean isItsTurn = shadow.upcoming().equals(upcoming);
-            return shadow.isReady(now) ? !isItsTurn : !hasPassed(STALL, shadow.advancedAt());
+            boolean isWaiting = shadow.isReady(now) || shadow.upcoming() instanceof Upcoming.Midnight;
+            return isWaiting ? !isItsTurn : !hasPassed(STALL, shadow.advancedAt());
         }
         Request request = requests.get(group.id());
         if (request != null) {
@@ -395,7 +447,7 @@ public final class Preparations {
         return now.minus(since).compareTo(length) >= 0;
     }
 
-    private void tellSource(Upcoming upcoming, boolean holds) {
+    private void tellSource(Upcoming.Commit upcoming, boolean holds) {
         SourceProbe probe = probes.apply(upcoming.source());
         if (probe != null && holds) {
             probe.holdSeal(upcoming.id());
@@ -405,18 +457,10 @@ public final class Preparations {
     }
 
     private Preparation preparationOf(Upcoming upcoming) {
-        return preparations.computeIfAbsent(upcoming, _ -> new Preparation(now));
+        return preparations.computeIfAbsent(upcoming, _ -> new Preparation(upcoming, now));
     }
 
     private Preparation preparationOf(ShadowWatch shadow) {
         return preparationOf(shadow.upcoming());
-    }
-
-    private void count(String outcome) {
-        Counter.builder("freshet.shadows")
-                .description("Shadows that were started, that computed their transaction's seal, and that were dropped")
-                .tag("outcome", outcome)
-                .register(env.metrics())
-                .increment();
     }
 }

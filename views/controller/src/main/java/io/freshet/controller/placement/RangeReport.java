@@ -21,7 +21,8 @@ public record RangeReport(
         @Nullable String waitingFor,
         @Nullable String awaitedPeer,
         List<Long> dropped,
-        @Since(7) @Nullable Readiness readiness) {
+        @Since(7) @Nullable Readiness readiness,
+        @Since(7) @Nullable Foreseen foreseen) {
     /** Why a range fails whose disk has let it down. The controller goes by these words, which every release uses. */
     public static final String BAD_DISK = "its worker's disk is full or failing";
 
@@ -31,7 +32,7 @@ public record RangeReport(
 
     /** A report that says nothing of leases or peers. */
     public static RangeReport of(long run, Phase phase, @Nullable String waitingFor) {
-        return new RangeReport(run, phase, false, waitingFor, null, List.of(), null);
+        return new RangeReport(run, phase, false, waitingFor, null, List.of(), null, null);
     }
 
     /** How far a run has come. */

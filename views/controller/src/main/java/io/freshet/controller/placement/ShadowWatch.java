@@ -57,6 +57,10 @@ final class ShadowWatch {
         return through;
     }
 
+    boolean isMirrored() {
+        return isMirrored;
+    }
+
     Duration advancedAt() {
         return advancedAt;
     }

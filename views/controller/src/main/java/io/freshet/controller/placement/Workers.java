@@ -186,6 +186,12 @@ public final class Workers {
         return ranges;
     }
 
+    @Nullable
+    Foreseen foreseen(Run run) {
+        RangeReport lead = report(byName.get(run.workers().getFirst().name()), run);
+        return lead == null ? null : lead.foreseen();
+    }
+
     /** The views that the run has given up. */
     List<Long> dropped(Run run) {
         RangeReport lead = report(byName.get(run.workers().getFirst().name()), run);

@@ -243,6 +243,7 @@ final class FakeCluster {
                 null,
                 null,
                 evicting.contains(run.id()) ? List.of(slowView) : List.of(),
+                null,
                 null);
     }
 
