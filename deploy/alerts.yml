@@ -74,6 +74,20 @@ groups:
           summary: "Source {{ $labels.source }} will not go on until an operator acts"
           description: "The console, or waiting_for in freshet.sources, says why and what to do."
 
+      - alert: FreshetKafkaSourceStopped
+        expr: max by (job, source) (freshet_kafka_stopped) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Source {{ $labels.source }} will not go on until an operator acts"
+          description: "The console, or waiting_for in freshet.sources, says why and what to do."
+
+      - alert: FreshetBadRecords
+        expr: sum by (job, source) (increase(freshet_kafka_bad_records_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Source {{ $labels.source }} has records that it can't read"
+          description: "Each is in its table's table of errors, with the reason."
+
       - alert: FreshetSlotHoldsLog
         expr: max by (job, source) (freshet_postgres_slot_bytes) > 4e9
         for: 10m

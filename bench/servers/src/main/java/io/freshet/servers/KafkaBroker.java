@@ -30,20 +30,26 @@ public final class KafkaBroker implements AutoCloseable {
 
     private final int port = ReservedPorts.next();
     private final int loginPort = ReservedPorts.next();
-    private final Path folder;
+    private final int controllerPort;
+ private final boolean isFirst;
+ private final List<String> settings;
+private final Path folder;
     private final List<String> javaOptions;
     private Process process;
 
-    private KafkaBroker(List<String> javaOptions, List<String> settings) throws IOException {
+    private KafkaBroker(List<String> javaOptions, List<String> settings, int id, int controllerPort) throws IOException {
+this.settings = settings;
+this.controllerPort = controllerPort;
+this.isFirst = id == 1;
         this.javaOptions = javaOptions;
         folder = Files.createTempDirectory("freshet-kafka");
         Files.writeString(
                 folder.resolve("broker.properties"),
                 """
-            process.roles=broker,controller
-            node.id=1
+            process.roles=%5$s
+                node.id=%6$d
             controller.quorum.bootstrap.servers=127.0.0.1:%2$d
-            listeners=CLIENTS://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d,LOGIN://127.0.0.1:%3$d
+            listeners=CLIENTS://127.0.0.1:%1$d,LOGIN://127.0.0.1:%3$d%7$s
             listener.security.protocol.map=CLIENTS:PLAINTEXT,CONTROLLER:PLAINTEXT,LOGIN:PLAINTEXT
             inter.broker.listener.name=CLIENTS
             controller.listener.names=CONTROLLER
@@ -55,30 +61,33 @@ public final class KafkaBroker implements AutoCloseable {
             transaction.state.log.num.partitions=1
             log.cleaner.dedupe.buffer.size=16000000
             metric.reporters=
-            """.formatted(port, ReservedPorts.next(), loginPort, folder.resolve("data"))
+            """.formatted(port, controllerPort, loginPort, folder.resolve("data"), isFirst ? "broker,controller" : "broker", id, isFirst ? ",CONTROLLER://127.0.0.1:" + controllerPort : "")
                         + String.join("\n", settings));
         process = launch();
     }
 
     /** A broker with further lines for its properties. */
     public static KafkaBroker start(String... settings) {
-        return start(SMALL, List.of(settings));
+        return start(SMALL, List.of(settings), 1, ReservedPorts.next());
     }
 
     /** One with a heap and a compiler for a benchmark. */
     public static KafkaBroker startForLoad() {
-        return start(LOADED, List.of("socket.send.buffer.bytes=-1", "socket.receive.buffer.bytes=-1"));
+        return start(LOADED, List.of("socket.send.buffer.bytes=-1", "socket.receive.buffer.bytes=-1"), 1, ReservedPorts.next());
     }
 
-    private static KafkaBroker start(List<String> javaOptions, List<String> settings) {
-        try {
-            return new KafkaBroker(javaOptions, settings);
+    private static KafkaBroker start(List<String> javaOptions, List<String> settings, int id, int controllerPort) { try { return new KafkaBroker(javaOptions, settings, id, controllerPort);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    /** As {@code host:port}. */
+    /** Another broker of its cluster, with an id from 2 up. The first stays the only controller. */
+public KafkaBroker join(int id) {
+ return start(javaOptions, settings, id, controllerPort);
+}
+
+/** As {@code host:port}. */
     public String address() {
         return "127.0.0.1:" + port;
     }
@@ -139,7 +148,7 @@ public final class KafkaBroker implements AutoCloseable {
                                         "-cp",
                                         classPath,
                                         Launcher.class.getName(),
-                                        folder.resolve("broker.properties").toString()))
+                                        folder.resolve("broker.properties").toString()), isFirst ? List.of("--standalone") : List.<String>of())
                         .flatMap(List::stream)
                         .toList())
                 .redirectErrorStream(true)
@@ -169,19 +178,11 @@ public final class KafkaBroker implements AutoCloseable {
                 }
                 Runtime.getRuntime().halt(0);
             });
-            String[] format = {
-                "format",
-                "--standalone",
-                "--ignore-formatted",
-                "--cluster-id",
-                "ZnJlc2hldC10ZXN0LWthZg",
-                "--config",
-                args[0]
-            };
+            String[] format = Stream.concat(Stream.of("format", "--ignore-formatted", "--cluster-id", "ZnJlc2hldC10ZXN0LWthZg", "--config"), Stream.of(args)).toArray(String[]::new);
             Class.forName("kafka.tools.StorageTool")
                     .getMethod("execute", String[].class, PrintStream.class)
                     .invoke(null, format, System.out);
-            Class.forName("kafka.Kafka").getMethod("main", String[].class).invoke(null, (Object) args);
+            Class.forName("kafka.Kafka").getMethod("main", String[].class).invoke(null, (Object) new String[] {args[0]});
         }
     }
 }

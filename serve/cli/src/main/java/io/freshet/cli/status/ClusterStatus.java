@@ -129,7 +129,7 @@ public record ClusterStatus(List<Node> nodes, List<Source> sources, List<ViewSta
         return new Source(name, head, replicas);
     }
 
-    /** The PostgreSQL sources, as the capture nodes that lead them last reported. Their standbys are their replicas. */
+    /** The followed sources, as the capture nodes that lead them last reported. A database's standby is its replica. */
     private static Stream<Source> followed(
             ClusterConfig config, Admin admin, Map<String, NodeStatus> answers, Deadline deadline) {
         List<String> hosts = config.names(Role.CAPTURE);
@@ -140,15 +140,15 @@ public record ClusterStatus(List<Node> nodes, List<Source> sources, List<ViewSta
                 .map(roll::get)
                 .filter(heard -> heard != null && heard.isRecent(System.nanoTime()))
                 .flatMap(heard -> heard.vitals().meters().stream())
-                .filter(meter -> meter.name().startsWith("freshet.postgres."))
+                .filter(meter -> meter.name().matches("freshet\\.\\w+\\.(head|replayed)") && meter.tags().containsKey("source"))
                 .forEach(meter -> gauges.computeIfAbsent(
                                 String.valueOf(meter.tags().get("source")), _ -> new TreeMap<>())
-                        .put(meter.name(), (long) meter.value()));
+                        .put(meter.name().substring(meter.name().lastIndexOf('.') + 1), (long) meter.value()));
         return gauges.entrySet().stream()
                 .map(each -> new Source(
                         each.getKey(),
-                        each.getValue().get("freshet.postgres.head"),
-                        List.of(new Replica("standby", each.getValue().get("freshet.postgres.replayed")))));
+                        each.getValue().get("head"),
+                        !each.getValue().containsKey("replayed") ? List.of() : List.of(new Replica("standby", each.getValue().get("replayed")))));
     }
 
     private static @Nullable Long position(@Nullable NodeStatus status) {

@@ -1,5 +1,6 @@
 package io.freshet.gateway.monitor;
 
+import io.freshet.plan.SourceDef;
 import io.freshet.connect.api.SourceStatus;
 import io.freshet.gateway.auth.User;
 import io.freshet.plan.Catalog;
@@ -30,10 +31,11 @@ public record SourceState(
             String node, @Nullable Long replayed, @Nullable Long lagMs) {}
 
     /**
-     * How a PostgreSQL source is being followed.
+     * How a source is being followed.
      *
      * @param server the one that is decoded
      * @param behindBytes how much of the primary's log that server has yet to replay; null unless both are heard
+ * @param slotBytes null for a source that has no slot
      */
     public record Capture(
             String state,
@@ -58,8 +60,9 @@ public record SourceState(
                 new Capture(capture.state, trouble, server, capture.behindBytes, capture.slotBytes));
     }
 
-    /** A PostgreSQL source, whose status is null if the capture nodes don't answer. */
-    static SourceState ofFollowed(String name, @Nullable SourceStatus status, HeadHistory heads) {
+    /** A followed source, whose status is null if the capture nodes don't answer. */
+    static SourceState ofFollowed(SourceDef source, @Nullable SourceStatus status, HeadHistory heads) {
+ String name = source.name();
         SourceStatus.Primary primary = status == null ? null : status.primary();
         Capture capture = status == null
                 ? new Capture("unknown", "the capture nodes have no leader", null, null, null)
@@ -72,7 +75,7 @@ public record SourceState(
                         primary == null || !primary.answers() || status.replayed() == 0
                                 ? null
                                 : Long.valueOf(Math.max(primary.position() - status.replayed(), 0)),
-                        status.slotBytes());
+                        source.servers().isEmpty() ? null : Long.valueOf(status.slotBytes()));
         return new SourceState(
                 name, heads.head(name), heads.rate(name), primary != null && primary.answers(), List.of(), capture);
     }

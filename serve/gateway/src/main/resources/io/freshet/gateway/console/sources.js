@@ -18,7 +18,7 @@ const source = ({ name, head, rate, reachable, replicas, capture }) =>
     el(
       "span",
       { class: "quiet", title: "Positions a second" },
-      reachable ? `+${capture ? bytes(rate) : count(rate)}/s` : silent(),
+      reachable ? `+${capture?.slot_bytes === undefined ? count(rate) : bytes(rate)}/s` : silent(),
     ),
     replicas.map(({ node, replayed, lag_ms }) => [
       el("span", { class: "replica quiet" }, node),
@@ -29,11 +29,11 @@ const source = ({ name, head, rate, reachable, replicas, capture }) =>
   );
 
 const captureLines = ({ state, trouble, server, behind_bytes, slot_bytes }) => [
-  el("span", { class: "replica quiet" }, server ?? "PostgreSQL"),
+  el("span", { class: "replica quiet" }, server ?? (slot_bytes === undefined ? "Its upstream" : "PostgreSQL")),
   el("span", { class: "quiet" }, behind_bytes === undefined ? "–" : `${bytes(behind_bytes)} behind`),
   el("span", {}, el("span", { class: `pill ${state === "streaming" ? "good" : "late"}` }, state)),
-  el("span", { class: "replica quiet" }, "Log that its slot holds back"),
+  slot_bytes !== undefined && [el("span", { class: "replica quiet" }, "Log that its slot holds back"),
   el("span", { class: "quiet" }, bytes(slot_bytes)),
-  el("span", {}),
+  el("span", {}),],
   trouble && el("p", { class: "notice late" }, trouble),
 ];

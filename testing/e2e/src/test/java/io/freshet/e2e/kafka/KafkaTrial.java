@@ -1,5 +1,11 @@
 package io.freshet.e2e.kafka;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.Set;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -131,7 +137,25 @@ final class KafkaTrial implements AutoCloseable {
                 .get();
     }
 
-    /** As retention does. */
+    /** Also past open transactions. */
+Map<TopicPartition, Long> endsOf(Set<TopicPartition> partitions) throws Exception {
+ return admin.listOffsets(partitions.stream().collect(Collectors.toMap(each -> each, _ -> OffsetSpec.latest()))).all().get().entrySet().stream()
+  .collect(Collectors.toMap(Map.Entry::getKey, end -> end.getValue().offset()));
+}
+
+boolean hasOpenTransaction(List<String> topics, int partitions) throws Exception {
+ Map<TopicPartition, Long> ends = endsOf(topics.stream().flatMap(topic -> IntStream.range(0, partitions).mapToObj(each -> new TopicPartition(topic, each))).collect(Collectors.toSet()));
+ return admin.listOffsets(ends.keySet().stream().collect(Collectors.toMap(each -> each, _ -> OffsetSpec.latest())), new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
+   .all().get().entrySet().stream().anyMatch(stable -> stable.getValue().offset() < ends.getOrDefault(stable.getKey(), 0L));
+}
+
+/** Waits until every replica is in step, so that the next fault may take another. */
+void awaitReplicas() throws Exception {
+ eventually(() -> assertThat(admin.describeTopics(admin.listTopics().names().get()).allTopicNames().get().values())
+   .allMatch(topic -> topic.partitions().stream().allMatch(each -> each.isr().size() == each.replicas().size())));
+}
+
+/** As retention does. */
     void purge(String topic, int partition, long before) throws Exception {
         admin.deleteRecords(Map.of(new TopicPartition(topic, partition), RecordsToDelete.beforeOffset(before)))
                 .all()

@@ -1,0 +1,227 @@
+package io.freshet.e2e.kafka;
+
+import org.junit.jupiter.api.AfterAll;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeAll;
+import java.util.Collections;
+import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import io.freshet.servers.KafkaBroker;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.Map;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import io.freshet.e2e.TestCluster;
+import java.util.concurrent.TimeUnit;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.freshet.e2e.kafka.KafkaTrial.eventually;
+import org.apache.kafka.clients.admin.NewTopic;
+
+/** Producers write to three brokers while a seed picks what fails, and a reader compares the views with the topics throughout. */
+class TopicFaultsTest {
+    private static final int ROUNDS = Integer.getInteger("kafka.rounds", Fault.values().length);
+
+    /** How many steps each writer takes before a fault, and again after it. */
+    private static final int STEPS = 40;
+
+    private static final List<KafkaBroker> BROKERS = new ArrayList<>();
+
+    private static KafkaTrial trial;
+
+    private enum Fault {
+        KILL_A_BROKER,
+        KILL_THE_BROKER_WITH_THE_CONTROLLER,
+        KILL_THE_CAPTURE_LEADER,
+        PAUSE_THE_CAPTURE_LEADER,
+        KILL_ALL_CAPTURE_NODES,
+        KILL_THE_CONTROLLER_AND_A_WORKER,
+        ADD_PARTITIONS,
+        ALTER_AND_BACK_UP
+    }
+
+    private interface Step {
+        void take(Random random) throws Exception;
+    }
+
+    /** Repeats a step on a thread of its own, until it is stopped or the step fails. */
+    private static final class Loop {
+        final AtomicInteger steps = new AtomicInteger();
+        final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+        volatile boolean isOver;
+
+        Loop(long seed, int pauseMillis, Step step) {
+            Thread.ofPlatform().daemon().start(() -> {
+                try {
+                    for (Random random = new Random(seed); !isOver; steps.incrementAndGet()) {
+                        step.take(random);
+                        TimeUnit.MILLISECONDS.sleep(random.nextInt(pauseMillis));
+                    }
+                    ended.complete(true);
+                } catch (Exception | AssertionError e) {
+                    ended.completeExceptionally(e);
+                }
+            });
+        }
+
+        void await(int more) {
+            int wanted = steps.get() + more;
+            TestCluster.await("a loop goes on", () -> ended.isDone() || steps.get() >= wanted);
+            ended.getNow(true);
+        }
+    }
+
+    @BeforeAll
+    static void start() {
+        BROKERS.add(KafkaBroker.start("auto.create.topics.enable=false", "min.insync.replicas=2", "transaction.state.log.replication.factor=3",
+                "broker.session.timeout.ms=3000", "broker.heartbeat.interval.ms=500", "log.cleaner.backoff.ms=200"));
+        Stream.of(2, 3).forEach(id -> BROKERS.add(BROKERS.getFirst().join(id)));
+        trial = new KafkaTrial(TestCluster.start(List.of("orders")), BROKERS.stream().map(KafkaBroker::address).collect(Collectors.joining(",")));
+    }
+
+    @AfterAll
+    static void stop() {
+        trial.close();
+        trial.cluster.close();
+        BROKERS.forEach(KafkaBroker::close);
+    }
+
+    static LongStream seeds() {
+        long first = Long.getLong("kafka.first", 1);
+        return LongStream.range(first, first + Long.getLong("kafka.seeds", 1));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void tablesEqualTheirTopicsThroughout(long seed, @TempDir Path folder) throws Exception {
+        Random random = new Random(seed);
+        String name = "seed" + seed;
+        define(name);
+        List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
+        Collections.shuffle(faults, random);
+        try (Traffic traffic = new Traffic(trial, name, name + "-states")) {
+            AtomicInteger seen = new AtomicInteger();
+            Loop reader = new Loop(seed, 50, _ -> read(name, traffic, seen));
+            for (int round = 0; round < ROUNDS; round++) {
+                List<Loop> writers = Stream.<Step>of(traffic::sendEvent, traffic::sendState, traffic::sendTransaction).map(step -> new Loop(random.nextLong(), 10, step)).toList();
+                writers.forEach(writer -> writer.await(STEPS));
+                strike(faults.get(round % faults.size()), random, name, traffic, () -> writers.getFirst().await(STEPS), folder.resolve("backup" + round));
+                writers.forEach(writer -> writer.await(STEPS));
+                reader.await(2);
+                writers.forEach(writer -> writer.isOver = true);
+                writers.forEach(writer -> writer.ended.join());
+                traffic.settle();
+                checkSettled(name, traffic);
+            }
+            reader.isOver = true;
+            reader.ended.join();
+            eventually(() -> assertThat(traffic.isCompacted()).as("the states have been compacted").isTrue());
+
+            // These read the topics from their start.
+            trial.sql("DROP SOURCE " + name + " CASCADE");
+            declare(name);
+            checkSettled(name, traffic);
+            trial.sql("DROP SOURCE " + name + " CASCADE");
+        }
+    }
+
+    private static void define(String name) throws Exception {
+        eventually(() -> trial.createTopic(new NewTopic(name, 2, (short) 3)));
+        trial.createTopic(new NewTopic(name + "-states", 2, (short) 3).configs(Map.of("cleanup.policy", "compact", "segment.ms", "200", "min.cleanable.dirty.ratio", "0.01")));
+        trial.sql("CREATE TABLE orders." + name + " (id bigint PRIMARY KEY)");
+        declare(name);
+    }
+
+    private static void declare(String name) throws Exception {
+        trial.createSource(name, "");
+        eventually(() -> trial.sql("""
+                CREATE TABLE %1$s.events (p int, o bigint, id bigint, placed bool) WITH (topic = '%1$s', partition_column = p, offset_column = o);
+                CREATE TABLE %1$s.states (k int PRIMARY KEY, v int) WITH (topic = '%1$s-states');
+                CREATE MATERIALIZED VIEW %1$s_events AS SELECT p, o, id::text FROM %1$s.events
+                    UNION ALL SELECT partition, record_offset, convert_from(value, 'UTF8') FROM %1$s.events_errors;
+                CREATE MATERIALIZED VIEW %1$s_states AS TABLE %1$s.states;
+                CREATE MATERIALIZED VIEW %1$s_orphans WITH (consistency = 'causal') AS
+                    SELECT e.id FROM %1$s.events e LEFT JOIN orders.%1$s p USING (id) WHERE e.placed AND p.id IS NULL""".formatted(name)));
+    }
+
+    private static void read(String name, Traffic traffic, AtomicInteger seen) throws Exception {
+        int events = traffic.checkEvents(trial.sql("TABLE " + name + "_events"));
+        assertThat(events).isGreaterThanOrEqualTo(seen.getAndSet(events));
+        traffic.checkStates(trial.sql("TABLE " + name + "_states"), 0);
+        assertThat(trial.sql("TABLE " + name + "_orphans")).isEmpty();
+    }
+
+    /** The brokers have all that will ever be committed, and no transaction is open. So the first fresh read must have it all. */
+    private static void checkSettled(String name, Traffic traffic) throws Exception {
+        int events = traffic.countEvents();
+        trial.awaitState(name, "streaming", "");
+        eventually(() -> assertThat(trial.hasOpenTransaction(List.of(name, name + "-states"), traffic.partitions)).isFalse());
+        assertThat(traffic.checkEvents(trial.fresh(name + "_events"))).isEqualTo(events);
+        traffic.checkStates(trial.fresh(name + "_states"), traffic.countStates());
+        assertThat(trial.fresh(name + "_orphans")).isEmpty();
+    }
+
+    private static void strike(Fault fault, Random random, String name, Traffic traffic, Runnable meanwhile, Path backup) throws Exception {
+        TestCluster cluster = trial.cluster;
+        switch (fault) {
+            case KILL_A_BROKER -> {
+                KafkaBroker victim = BROKERS.get(random.nextInt(1, BROKERS.size()));
+                victim.kill();
+                meanwhile.run();
+                victim.startAgain();
+                trial.awaitReplicas();
+            }
+            case KILL_THE_BROKER_WITH_THE_CONTROLLER -> {
+                BROKERS.getFirst().kill();
+                BROKERS.getFirst().startAgain();
+                meanwhile.run();
+                trial.awaitReplicas();
+            }
+            case KILL_THE_CAPTURE_LEADER -> killDuring(meanwhile, List.of(leaderOf("capture")));
+            case PAUSE_THE_CAPTURE_LEADER -> {
+                String victim = leaderOf("capture");
+                cluster.pause(victim);
+                try {
+                    meanwhile.run();
+                    eventually(() -> assertThat(cluster.leaderOf("capture")).isNotEqualTo(victim));
+                } finally {
+                    cluster.resume(victim);
+                }
+            }
+            case KILL_ALL_CAPTURE_NODES -> killDuring(meanwhile, List.of("capture-1", "capture-2", "capture-3"));
+            case KILL_THE_CONTROLLER_AND_A_WORKER -> killDuring(meanwhile, List.of(leaderOf("controller"), "worker-" + random.nextInt(1, 3)));
+            case ADD_PARTITIONS -> {
+                int more = traffic.partitions + random.nextInt(1, 3);
+                trial.growTopic(name, more);
+                trial.growTopic(name + "-states", more);
+                traffic.partitions = more;
+            }
+            case ALTER_AND_BACK_UP -> {
+                trial.sql("CREATE TABLE %1$s.brief (id bigint) WITH (topic = '%1$s')".formatted(name),
+                        "ALTER SOURCE %s SET (brokers '%s', sslmode 'disable')".formatted(name, trial.brokers), "ALTER SOURCE " + name + " RESYNC");
+                eventually(() -> cluster.freshet("backup", "--to", backup).succeeded());
+                List<String> surplus = new ArrayList<>();
+                eventually(() -> surplus.addAll(trial.sql("SELECT (SELECT count(*) FROM %1$s.brief) - (SELECT count(*) FROM %1$s.events)".formatted(name))));
+                assertThat(surplus).containsExactly("0");
+                trial.sql("DROP TABLE " + name + ".brief");
+            }
+        }
+    }
+
+    private static String leaderOf(String group) throws Exception {
+        List<String> found = new ArrayList<>();
+        eventually(() -> found.add(trial.cluster.leaderOf(group)));
+        return found.getFirst();
+    }
+
+    private static void killDuring(Runnable meanwhile, List<String> nodes) {
+        nodes.forEach(trial.cluster::kill);
+        meanwhile.run();
+        trial.cluster.freshet("up").succeeded();
+    }
+}
