@@ -1,5 +1,7 @@
 package io.freshet.bench.events;
 
+import io.freshet.bench.profile.Profile;
+import io.freshet.bench.profile.Sampler;
 import io.freshet.bench.measure.Insides;
 import io.freshet.bench.drive.BenchException;
 import io.freshet.bench.drive.Progress;
@@ -35,7 +37,7 @@ public final class EventRun {
     private static final Duration PATIENCE = Duration.ofMinutes(5);
     private static final int STRETCHES = 15;
 
-    public record Plan(String brokers, long seed, int trucks, int rate, int warmUpSeconds, int seconds) {}
+    public record Plan(String brokers, long seed, int trucks, int rate, int warmUpSeconds, int seconds, boolean isProfiled) {}
 
     /**
      * A run whose answers were all right.
@@ -44,6 +46,7 @@ public final class EventRun {
      * @param acknowledgement how long after its time the broker acknowledged an event
      * @param worstMillis the worst freshness of the latest positions, stretch by stretch
      * @param cores the CPU of each role
+     * @param profile where the time went, in Markdown, if that was asked for
      */
     public record Result(
             long eventsPerSecond,
@@ -54,7 +57,7 @@ public final class EventRun {
             List<Long> worstMillis,
             Map<String, Percentiles> stages,
             Map<String, Double> cores,
-            Map<String, Long> peakMemoryMb) {}
+            Map<String, Long> peakMemoryMb, String profile) {}
 
     private final Cluster cluster;
     private final Plan plan;
@@ -130,7 +133,9 @@ public final class EventRun {
         cost.sample(uses.get());
         Supplier<Insides> insides = cluster.insides();
         var _ = insides.get();
-        Progress progress = new Progress(out, "Showing %,d events", eachFleet * Pings.FLEETS);
+        Profile profile = plan.isProfiled ? new Sampler(cluster::processes, cluster.insides()) : Profile.OFF;
+profile.begin("Events", "Under load");
+Progress progress = new Progress(out, "Showing %,d events", eachFleet * Pings.FLEETS);
         await(
                 () -> {
                     progress.set(counts.total());
@@ -142,7 +147,9 @@ public final class EventRun {
         double seconds = Clock.secondsSince(from);
         cost.sample(uses.get());
         Map<String, Percentiles> stages = insides.get().stages();
-        progress.finish();
+        profile.pause();
+ profile.close();
+progress.finish();
 
         senders.awaitAll();
         checkAllTrucks(sql, pings);
@@ -156,7 +163,7 @@ public final class EventRun {
                 latest.worstBy(Math.ceilDiv(plan.seconds, STRETCHES)),
                 stages,
                 cost.cpuSecondsPer(seconds),
-                cost.peakMemoryMb());
+                cost.peakMemoryMb(), profile.text());
     }
 
     private static CompletableFuture<?> watch(

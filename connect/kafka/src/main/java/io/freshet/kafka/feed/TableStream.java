@@ -32,6 +32,9 @@ final class TableStream implements AutoCloseable {
 
     private static final int MOST_HELPERS = 8;
 
+/** A small record can make a big row, as a bad one does in a table of many columns. */
+private static final int MOST_EDIT_BYTES = 6 << 20;
+
     /** A new table joins the others once what it lacks has piled up for less than this. */
     private static final long NEAR_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -47,7 +50,9 @@ final class TableStream implements AutoCloseable {
         final long firstSerial;
         RowBuilder edits = new RowBuilder();
         int count;
-        int bad;
+        int decoded;
+ int bad;
+ boolean isCutShort;
 
         @Nullable
         ConsumerRecord<byte[], byte[]> truncation;
@@ -71,7 +76,10 @@ final class TableStream implements AutoCloseable {
     /** Null once the other tables wait for it. Until then, what it is to reach first, or {@link Cut#NONE} before the first reading. */
     private @Nullable Cut target;
 
-    private boolean isWhole;
+    /** How many records it takes at once. That falls when their rows are too big together, and then rises again. */
+private long mostRecords = Integer.MAX_VALUE;
+
+private boolean isWhole;
     private long compactedAtNanos = Long.MIN_VALUE;
     private long progressAtNanos = System.nanoTime();
 
@@ -162,12 +170,16 @@ final class TableStream implements AutoCloseable {
      */
     long take(Cut cut, long roomBytes, long roomRecords, RowBuilder out) throws Stall {
         long[] ends = cut.endsOf(topic.name());
-        List<Fetcher.Run> runs = fetcher.peek(ends, roomBytes, roomRecords);
-        if (runs.isEmpty() || place.loss() != null || !checkGaps(runs, cut)) {
+        List<Fetcher.Run> runs = fetcher.peek(ends, roomBytes, Math.min(roomRecords, mostRecords)); if (runs.isEmpty() || place.loss() != null || !checkGaps(runs, cut)) {
             return 0;
         }
         List<Portion> portions = decode(runs);
-        ConsumerRecord<byte[], byte[]> truncation = portions.stream()
+if (portions.stream().anyMatch(portion -> portion.isCutShort)) {
+ mostRecords = Math.max(1, portions.stream().mapToLong(portion -> portion.decoded).sum() / 2);
+ return take(cut, roomBytes, roomRecords, out);
+}
+mostRecords = Math.min(Integer.MAX_VALUE, mostRecords + mostRecords / 8 + 1);
+ConsumerRecord<byte[], byte[]> truncation = portions.stream()
                 .map(portion -> portion.truncation)
                 .filter(Objects::nonNull)
                 .findFirst()
@@ -181,19 +193,15 @@ final class TableStream implements AutoCloseable {
             return 0;
         }
         if (truncation != null) {
-            runs = fetcher.peek(new long[] {truncation.offset()}, roomBytes, roomRecords);
-            if (runs.stream().allMatch(run -> run.records().isEmpty())) {
-
-                return -1;
-            }
-            portions = decode(runs);
-        }
+            Cut before = new Cut(Map.of(topic.name(), new long[] {truncation.offset()}), cut.millis(), cut.nanos(), List.of());
+return fetcher.holdsAnyBefore(before.endsOf(topic.name())) ? take(before, roomBytes, roomRecords, out) : -1; }
+int had = out.length();
         for (Portion portion : portions) {
             out.addEncoded(portion.edits.data(), 0, portion.edits.length());
             tallies.count(portion.count, portion.bad);
         }
         advance(runs);
-        return runs.stream().mapToLong(Fetcher.Run::bytes).sum();
+        return Math.max(out.length() - had, runs.stream().mapToLong(Fetcher.Run::bytes).sum());
     }
 
     void passTruncation() {
@@ -293,7 +301,8 @@ final class TableStream implements AutoCloseable {
                 from = to;
             }
         }
-        SideBySide.run(pool, MOST_HELPERS, portions.size(), number -> decode(portions.get(number)));
+        int share = MOST_EDIT_BYTES / portions.size();
+ SideBySide.run(pool, MOST_HELPERS, portions.size(), number -> decode(portions.get(number), share));
         return portions;
     }
 
@@ -309,16 +318,19 @@ final class TableStream implements AutoCloseable {
         }
     }
 
-    private void decode(Portion portion) {
+    private void decode(Portion portion, int mostBytes) {
         RecordDecoder decoder = new RecordDecoder(spec, errorsId, registry);
-        long serial = portion.firstSerial;
+        
         portion.edits = new RowBuilder(64 * portion.count);
         for (List<ConsumerRecord<byte[], byte[]>> records : portion.lists) {
             for (ConsumerRecord<byte[], byte[]> record : records) {
-                RecordDecoder.Outcome outcome = record.timestamp() <= place.truncatedAtMillis()
+                if (portion.edits.length() > mostBytes) {
+ portion.isCutShort = true;
+ return;
+}
+RecordDecoder.Outcome outcome = record.timestamp() <= place.truncatedAtMillis()
                         ? RecordDecoder.Outcome.TAKEN
-                        : decoder.decode(record, serial, portion.edits);
-                serial++;
+                        : decoder.decode(record, portion.firstSerial + portion.decoded, portion.edits); portion.decoded++;
                 if (outcome == RecordDecoder.Outcome.TRUNCATION) {
                     portion.truncation = record;
                     return;

@@ -63,7 +63,10 @@ final class EventsCommand extends BaseCommand {
                     "Brokers without TLS, on which it makes and deletes a topic. In a checkout, the default is one of its own.")
     private @Nullable String brokers;
 
-    @Option(names = "--dir", paramLabel = "D", description = "Keep the cluster's files and logs in this new folder.")
+    @Option(names = "--profile", description = "Also print where the time goes.")
+private boolean isProfiled;
+
+@Option(names = "--dir", paramLabel = "D", description = "Keep the cluster's files and logs in this new folder.")
     private @Nullable Path dir;
 
     @Override
@@ -89,8 +92,7 @@ final class EventsCommand extends BaseCommand {
                     ThreadLocalRandom.current().nextLong(),
                     trucks,
                     rate,
-                    warmUp,
-                    seconds);
+                    warmUp, seconds, isProfiled);
             print(new EventRun(
                             cluster,
                             plan,
@@ -108,7 +110,8 @@ final class EventsCommand extends BaseCommand {
     }
 
     private void print(EventRun.Result result) {
-        out().println("Cores: " + result.cores());
+        out().print(result.profile());
+out().println("Cores: " + result.cores());
         out().println("Memory at the start or the end, MB: " + result.peakMemoryMb());
         result.stages().forEach((stage, millis) -> out().println("Stage " + stage + ", ms: " + millis));
         out().println("From an event's time to its acknowledgement, ms: " + result.acknowledgement());

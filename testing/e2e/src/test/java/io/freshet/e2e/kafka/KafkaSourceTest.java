@@ -120,6 +120,18 @@ class KafkaSourceTest {
     }
 
     @Test
+void takesSmallRecordsWhoseRowsAreHuge() throws Exception {
+ trial.createTopic("padded", 1);
+ try (KafkaProducer<byte[], byte[]> producer = trial.producer(Map.of())) {
+  for (int n = 0; n < 2000; n++) {
+   var _ = producer.send(new ProducerRecord<>("padded", bytes("" + n % 10), bytes("{'n': " + n + ", 'pad': ''}")));
+  }
+ }
+ trial.sql("CREATE TABLE gps.padded (id int PRIMARY KEY, n int, pad char(100000)) WITH (topic = 'padded')");
+ assertThat(trial.sql("SELECT count(*), min(n) FROM gps.padded")).containsExactly("10|1990");
+}
+
+@Test
     void aKeyInTwoPartitionsGoesByItsLatestTimestamp() throws Exception {
         trial.createTopic("moved", 2);
         trial.sql("CREATE TABLE gps.moved (id text PRIMARY KEY, v int) WITH (topic = 'moved', key_format = 'text')");
