@@ -61,8 +61,11 @@ class KafkaSourceTest {
                 .containsExactly(
                         "7|2027-01-04 12:30:00+00|52.5|{a,NULL}|{\"x\": 1.50}|1|0|2023-11-14 22:13:20+00|t7|{\"trace\": \"abc\"}");
 
-        trial.send("pings", 0, null, "{'truck': 7}");
-        trial.send("pings", 0, null, "{'truck': 7}");
+        trial.sql("CREATE MATERIALIZED VIEW last_lat AS SELECT DISTINCT ON (truck) truck, lat FROM gps.pings ORDER BY truck, at DESC NULLS LAST");
+trial.send("pings", 0, null, "{'truck': 7, 'at': '2027-01-05', 'lat': 53}");
+assertThat(trial.fresh("last_lat")).containsExactly("7|53");
+trial.send("pings", 0, null, "{'truck': 7, 'at': '2027-01-03', 'lat': 51}");
+assertThat(trial.fresh("last_lat")).containsExactly("7|53");
         trial.growTopic("pings", 3);
         trial.send("pings", 2, null, "{'truck': '8'}");
         assertThat(trial.fresh("per_truck")).containsExactlyInAnyOrder("7|3", "8|1");
