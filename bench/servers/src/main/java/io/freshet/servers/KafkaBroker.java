@@ -31,16 +31,17 @@ public final class KafkaBroker implements AutoCloseable {
     private final int port = ReservedPorts.next();
     private final int loginPort = ReservedPorts.next();
     private final int controllerPort;
- private final boolean isFirst;
- private final List<String> settings;
-private final Path folder;
+    private final boolean isFirst;
+    private final List<String> settings;
+    private final Path folder;
     private final List<String> javaOptions;
     private Process process;
 
-    private KafkaBroker(List<String> javaOptions, List<String> settings, int id, int controllerPort) throws IOException {
-this.settings = settings;
-this.controllerPort = controllerPort;
-this.isFirst = id == 1;
+    private KafkaBroker(List<String> javaOptions, List<String> settings, int id, int controllerPort)
+            throws IOException {
+        this.settings = settings;
+        this.controllerPort = controllerPort;
+        this.isFirst = id == 1;
         this.javaOptions = javaOptions;
         folder = Files.createTempDirectory("freshet-kafka");
         Files.writeString(
@@ -61,7 +62,14 @@ this.isFirst = id == 1;
             transaction.state.log.num.partitions=1
             log.cleaner.dedupe.buffer.size=16000000
             metric.reporters=
-            """.formatted(port, controllerPort, loginPort, folder.resolve("data"), isFirst ? "broker,controller" : "broker", id, isFirst ? ",CONTROLLER://127.0.0.1:" + controllerPort : "")
+            """.formatted(
+                                        port,
+                                        controllerPort,
+                                        loginPort,
+                                        folder.resolve("data"),
+                                        isFirst ? "broker,controller" : "broker",
+                                        id,
+                                        isFirst ? ",CONTROLLER://127.0.0.1:" + controllerPort : "")
                         + String.join("\n", settings));
         process = launch();
     }
@@ -73,21 +81,27 @@ this.isFirst = id == 1;
 
     /** One with a heap and a compiler for a benchmark. */
     public static KafkaBroker startForLoad() {
-        return start(LOADED, List.of("socket.send.buffer.bytes=-1", "socket.receive.buffer.bytes=-1"), 1, ReservedPorts.next());
+        return start(
+                LOADED,
+                List.of("socket.send.buffer.bytes=-1", "socket.receive.buffer.bytes=-1"),
+                1,
+                ReservedPorts.next());
     }
 
-    private static KafkaBroker start(List<String> javaOptions, List<String> settings, int id, int controllerPort) { try { return new KafkaBroker(javaOptions, settings, id, controllerPort);
+    private static KafkaBroker start(List<String> javaOptions, List<String> settings, int id, int controllerPort) {
+        try {
+            return new KafkaBroker(javaOptions, settings, id, controllerPort);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
     /** Another broker of its cluster, with an id from 2 up. The first stays the only controller. */
-public KafkaBroker join(int id) {
- return start(javaOptions, settings, id, controllerPort);
-}
+    public KafkaBroker join(int id) {
+        return start(javaOptions, settings, id, controllerPort);
+    }
 
-/** As {@code host:port}. */
+    /** As {@code host:port}. */
     public String address() {
         return "127.0.0.1:" + port;
     }
@@ -148,7 +162,8 @@ public KafkaBroker join(int id) {
                                         "-cp",
                                         classPath,
                                         Launcher.class.getName(),
-                                        folder.resolve("broker.properties").toString()), isFirst ? List.of("--standalone") : List.<String>of())
+                                        folder.resolve("broker.properties").toString()),
+                                isFirst ? List.of("--standalone") : List.<String>of())
                         .flatMap(List::stream)
                         .toList())
                 .redirectErrorStream(true)
@@ -178,11 +193,20 @@ public KafkaBroker join(int id) {
                 }
                 Runtime.getRuntime().halt(0);
             });
-            String[] format = Stream.concat(Stream.of("format", "--ignore-formatted", "--cluster-id", "ZnJlc2hldC10ZXN0LWthZg", "--config"), Stream.of(args)).toArray(String[]::new);
+            String[] format = Stream.concat(
+                            Stream.of(
+                                    "format",
+                                    "--ignore-formatted",
+                                    "--cluster-id",
+                                    "ZnJlc2hldC10ZXN0LWthZg",
+                                    "--config"),
+                            Stream.of(args))
+                    .toArray(String[]::new);
             Class.forName("kafka.tools.StorageTool")
                     .getMethod("execute", String[].class, PrintStream.class)
                     .invoke(null, format, System.out);
-            Class.forName("kafka.Kafka").getMethod("main", String[].class).invoke(null, (Object) new String[] {args[0]});
+            Class.forName("kafka.Kafka").getMethod("main", String[].class).invoke(null, (Object)
+                    new String[] {args[0]});
         }
     }
 }

@@ -1,8 +1,8 @@
 package io.freshet.dataflow;
 
-import io.freshet.dataflow.optimize.Program;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
+import io.freshet.dataflow.optimize.Program;
 import io.freshet.plan.Plan;
 import java.util.HashSet;
 import java.util.Set;
@@ -18,8 +18,10 @@ final class AppendOnly {
         Set<Node> found = new HashSet<>();
         for (Program.Step step : program.steps()) {
             boolean onlyGrows = switch (step.node().op()) {
-                case Op.Source(Plan.TableScan scan) -> scan.table().isDeclared() && scan.table().primaryKey().isEmpty();
-                case Op.Filter _, Op.Project _, Op.Lookup _, Op.Expand _, Op.Union _, Op.Boundary _, Op.Exchange _ -> found.containsAll(step.node().inputs());
+                case Op.Source(Plan.TableScan scan) ->
+                    scan.table().isDeclared() && scan.table().primaryKey().isEmpty();
+                case Op.Filter _, Op.Project _, Op.Lookup _, Op.Expand _, Op.Union _, Op.Boundary _, Op.Exchange _ ->
+                    found.containsAll(step.node().inputs());
                 default -> false;
             };
             if (onlyGrows) {

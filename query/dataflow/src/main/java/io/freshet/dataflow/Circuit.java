@@ -59,7 +59,7 @@ final class Circuit {
 
     private final KeyRange here;
     private final Set<Node> growing;
- private final Set<Node> appendOnly;
+    private final Set<Node> appendOnly;
     private final List<Part> parts = new ArrayList<>();
     private final Workspace workspace;
     private final List<Stage> stages;
@@ -73,7 +73,7 @@ final class Circuit {
     Circuit(Program program, KeyRange here, Workspace workspace, Evictions evictions, Set<Node> growing) {
         this.here = here;
         this.growing = growing;
- this.appendOnly = AppendOnly.in(program);
+        this.appendOnly = AppendOnly.in(program);
         this.workspace = workspace;
         this.clock = new ClockOperator(workspace.store());
         this.stages = Stream.generate(() -> new Stage(new ArrayList<>(), new Outbox(here.count())))
@@ -212,7 +212,12 @@ final class Circuit {
                         aggregate, node.input().types(), growing.contains(node.input()), columns, workspace);
             case Op.TopK top
             when FirstFewOperator.suits(top) ->
-                new FirstFewOperator(top, node.input().types(), growing.contains(node.input()) || appendOnly.contains(node.input()), columns, workspace);
+                new FirstFewOperator(
+                        top,
+                        node.input().types(),
+                        growing.contains(node.input()) || appendOnly.contains(node.input()),
+                        columns,
+                        workspace);
             case Op.TopK top -> new TopKOperator(top, node.input().types(), columns, workspace);
             case Op.Window window ->
                 new WindowOperator(window, node.input().types(), growing.contains(node.input()), columns, workspace);

@@ -330,7 +330,7 @@ public final class Catalog {
             throw new SqlException(SqlState.INVALID_SCHEMA_NAME, "schema \"" + name + "\" does not exist");
         }
         if (followed.containsKey(name)) {
-            throw SqlException.unsupported("a view or function in the schema of PostgreSQL source " + name);
+            throw SqlException.unsupported("a view or function in the schema of followed source " + name);
         }
     }
 

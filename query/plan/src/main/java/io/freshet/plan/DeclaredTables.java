@@ -4,6 +4,7 @@ import io.freshet.core.Frontier;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -24,6 +25,16 @@ public final class DeclaredTables {
                         catalog.tablesOf(source).stream()
                                 .filter(table -> table.isDeclared() && !known.contains(table.relation())))
                 .toList();
+    }
+
+    /**
+     * The place of a column that every reader of the table must check. A bad record may have been a delete, or another key's, so its row
+     * fails even what only counts it.
+     */
+    public static OptionalInt guardOf(TableDef table) {
+        return table.isDeclared() && !table.primaryKey().isEmpty()
+                ? OptionalInt.of(table.primaryKey().getFirst())
+                : OptionalInt.empty();
     }
 
     /** The present copy of a declared table. */

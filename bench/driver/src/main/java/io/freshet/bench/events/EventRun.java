@@ -1,13 +1,13 @@
 package io.freshet.bench.events;
 
-import io.freshet.bench.profile.Profile;
-import io.freshet.bench.profile.Sampler;
-import io.freshet.bench.measure.Insides;
 import io.freshet.bench.drive.BenchException;
 import io.freshet.bench.drive.Progress;
 import io.freshet.bench.measure.Clock;
 import io.freshet.bench.measure.Cost;
+import io.freshet.bench.measure.Insides;
 import io.freshet.bench.measure.Percentiles;
+import io.freshet.bench.profile.Profile;
+import io.freshet.bench.profile.Sampler;
 import io.freshet.bench.scenario.Cluster;
 import java.io.PrintWriter;
 import java.sql.Connection;
@@ -37,7 +37,8 @@ public final class EventRun {
     private static final Duration PATIENCE = Duration.ofMinutes(5);
     private static final int STRETCHES = 15;
 
-    public record Plan(String brokers, long seed, int trucks, int rate, int warmUpSeconds, int seconds, boolean isProfiled) {}
+    public record Plan(
+            String brokers, long seed, int trucks, int rate, int warmUpSeconds, int seconds, boolean isProfiled) {}
 
     /**
      * A run whose answers were all right.
@@ -57,7 +58,8 @@ public final class EventRun {
             List<Long> worstMillis,
             Map<String, Percentiles> stages,
             Map<String, Double> cores,
-            Map<String, Long> peakMemoryMb, String profile) {}
+            Map<String, Long> peakMemoryMb,
+            String profile) {}
 
     private final Cluster cluster;
     private final Plan plan;
@@ -134,8 +136,8 @@ public final class EventRun {
         Supplier<Insides> insides = cluster.insides();
         var _ = insides.get();
         Profile profile = plan.isProfiled ? new Sampler(cluster::processes, cluster.insides()) : Profile.OFF;
-profile.begin("Events", "Under load");
-Progress progress = new Progress(out, "Showing %,d events", eachFleet * Pings.FLEETS);
+        profile.begin("Events", "Under load");
+        Progress progress = new Progress(out, "Showing %,d events", eachFleet * Pings.FLEETS);
         await(
                 () -> {
                     progress.set(counts.total());
@@ -148,8 +150,8 @@ Progress progress = new Progress(out, "Showing %,d events", eachFleet * Pings.FL
         cost.sample(uses.get());
         Map<String, Percentiles> stages = insides.get().stages();
         profile.pause();
- profile.close();
-progress.finish();
+        profile.close();
+        progress.finish();
 
         senders.awaitAll();
         checkAllTrucks(sql, pings);
@@ -163,7 +165,8 @@ progress.finish();
                 latest.worstBy(Math.ceilDiv(plan.seconds, STRETCHES)),
                 stages,
                 cost.cpuSecondsPer(seconds),
-                cost.peakMemoryMb(), profile.text());
+                cost.peakMemoryMb(),
+                profile.text());
     }
 
     private static CompletableFuture<?> watch(

@@ -56,6 +56,9 @@ final class Cell {
 
     /** The value that a parser stands on. The common ones take no detour. */
     Datum at(JsonParser parser) throws IOException {
+        if (kind.isString() && parser.currentToken().isNumeric()) {
+            return of(parser.getText());
+        }
         if (!isJson()) {
             switch (parser.currentToken()) {
                 case VALUE_STRING -> {
@@ -130,6 +133,10 @@ final class Cell {
         }
         if (kind == TypeKind.FLOAT8 && (number instanceof Double || number instanceof Float)) {
             return Datum.ofDouble(number.doubleValue());
+        }
+        if (kind.isString() && number instanceof BigDecimal exact) {
+            return parse(ValueType.of(SqlType.NUMERIC)
+                    .format(ValueType.of(SqlType.NUMERIC).parse(exact.toString())));
         }
         boolean mayBeWhole = kind.isInteger() && !(number instanceof Long || number instanceof Integer);
         return parse(mayBeWhole ? bounded(number).stripTrailingZeros().toPlainString() : number.toString());

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import javax.security.auth.login.LoginException;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
@@ -157,6 +158,7 @@ public final class Brokers implements AutoCloseable {
                 Stall.stopped("the TLS handshake failed, so check \"sslmode\", \"sslrootcert\" and \"sslcert\" ("
                         + (cause == null ? said : Confidential.mark(String.valueOf(cause.getMessage()))) + ")");
             case AuthenticationException _ -> Stall.stopped("the brokers refuse the login (" + said + ")");
+            case LoginException _ -> new Stall(Stall.Kind.FAILED, "its login can't be prepared (" + said + ")");
             case AuthorizationException _ ->
                 Stall.stopped("the login needs the rights Read and DescribeConfigs on each topic (" + said + ")");
             case InvalidConfigurationException _ -> Stall.stopped("its options can't be used (" + said + ")");

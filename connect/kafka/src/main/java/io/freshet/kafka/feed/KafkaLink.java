@@ -66,7 +66,11 @@ public final class KafkaLink implements Connector.Link {
         long head = host.log().head();
         return new SourceStatus.Servers(
                 new SourceStatus.Primary(server, Feed.HISTORY, head, false, feed != null && feed.isReading()),
-                brokers, 0, 0, List.of(), null);
+                brokers,
+                0,
+                0,
+                List.of(),
+                null);
     }
 
     @Override

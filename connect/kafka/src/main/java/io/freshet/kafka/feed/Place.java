@@ -53,7 +53,12 @@ public record Place(
                 topic.id(),
                 IntStream.range(0, topic.firsts().size())
                         .mapToObj(partition -> atEnd
-                                ? new Offset(Math.max(topic.firsts().get(partition), topic.ends().get(partition)), -1, 0)
+                                ? new Offset(
+                                        Math.max(
+                                                topic.firsts().get(partition),
+                                                topic.ends().get(partition)),
+                                        -1,
+                                        0)
                                 : new Offset(
                                         topic.firsts().get(partition),
                                         -1,

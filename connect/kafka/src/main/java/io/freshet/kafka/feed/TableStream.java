@@ -32,8 +32,8 @@ final class TableStream implements AutoCloseable {
 
     private static final int MOST_HELPERS = 8;
 
-/** A small record can make a big row, as a bad one does in a table of many columns. */
-private static final int MOST_EDIT_BYTES = 6 << 20;
+    /** A small record can make a big row, as a bad one does in a table of many columns. */
+    private static final int MOST_EDIT_BYTES = 6 << 20;
 
     /** A new table joins the others once what it lacks has piled up for less than this. */
     private static final long NEAR_NANOS = Duration.ofSeconds(1).toNanos();
@@ -51,8 +51,8 @@ private static final int MOST_EDIT_BYTES = 6 << 20;
         RowBuilder edits = new RowBuilder();
         int count;
         int decoded;
- int bad;
- boolean isCutShort;
+        int bad;
+        boolean isCutShort;
 
         @Nullable
         ConsumerRecord<byte[], byte[]> truncation;
@@ -77,9 +77,9 @@ private static final int MOST_EDIT_BYTES = 6 << 20;
     private @Nullable Cut target;
 
     /** How many records it takes at once. That falls when their rows are too big together, and then rises again. */
-private long mostRecords = Integer.MAX_VALUE;
+    private long mostRecords = Integer.MAX_VALUE;
 
-private boolean isWhole;
+    private boolean isWhole;
     private long compactedAtNanos = Long.MIN_VALUE;
     private long progressAtNanos = System.nanoTime();
 
@@ -170,16 +170,18 @@ private boolean isWhole;
      */
     long take(Cut cut, long roomBytes, long roomRecords, RowBuilder out) throws Stall {
         long[] ends = cut.endsOf(topic.name());
-        List<Fetcher.Run> runs = fetcher.peek(ends, roomBytes, Math.min(roomRecords, mostRecords)); if (runs.isEmpty() || place.loss() != null || !checkGaps(runs, cut)) {
+        List<Fetcher.Run> runs = fetcher.peek(ends, roomBytes, Math.min(roomRecords, mostRecords));
+        if (runs.isEmpty() || place.loss() != null || !checkGaps(runs, cut)) {
             return 0;
         }
         List<Portion> portions = decode(runs);
-if (portions.stream().anyMatch(portion -> portion.isCutShort)) {
- mostRecords = Math.max(1, portions.stream().mapToLong(portion -> portion.decoded).sum() / 2);
- return take(cut, roomBytes, roomRecords, out);
-}
-mostRecords = Math.min(Integer.MAX_VALUE, mostRecords + mostRecords / 8 + 1);
-ConsumerRecord<byte[], byte[]> truncation = portions.stream()
+        if (portions.stream().anyMatch(portion -> portion.isCutShort)) {
+            mostRecords = Math.max(
+                    1, portions.stream().mapToLong(portion -> portion.decoded).sum() / 2);
+            return take(cut, roomBytes, roomRecords, out);
+        }
+        mostRecords = Math.min(Integer.MAX_VALUE, mostRecords + mostRecords / 8 + 1);
+        ConsumerRecord<byte[], byte[]> truncation = portions.stream()
                 .map(portion -> portion.truncation)
                 .filter(Objects::nonNull)
                 .findFirst()
@@ -193,15 +195,18 @@ ConsumerRecord<byte[], byte[]> truncation = portions.stream()
             return 0;
         }
         if (truncation != null) {
-            Cut before = new Cut(Map.of(topic.name(), new long[] {truncation.offset()}), cut.millis(), cut.nanos(), List.of());
-return fetcher.holdsAnyBefore(before.endsOf(topic.name())) ? take(before, roomBytes, roomRecords, out) : -1; }
-int had = out.length();
+            Cut before = new Cut(
+                    Map.of(topic.name(), new long[] {truncation.offset()}), cut.millis(), cut.nanos(), List.of());
+            return fetcher.holdsAnyBefore(before.endsOf(topic.name())) ? take(before, roomBytes, roomRecords, out) : -1;
+        }
+        int had = out.length();
         for (Portion portion : portions) {
             out.addEncoded(portion.edits.data(), 0, portion.edits.length());
             tallies.count(portion.count, portion.bad);
         }
         advance(runs);
-        return Math.max(out.length() - had, runs.stream().mapToLong(Fetcher.Run::bytes).sum());
+        return Math.max(
+                out.length() - had, runs.stream().mapToLong(Fetcher.Run::bytes).sum());
     }
 
     void passTruncation() {
@@ -302,7 +307,7 @@ int had = out.length();
             }
         }
         int share = MOST_EDIT_BYTES / portions.size();
- SideBySide.run(pool, MOST_HELPERS, portions.size(), number -> decode(portions.get(number), share));
+        SideBySide.run(pool, MOST_HELPERS, portions.size(), number -> decode(portions.get(number), share));
         return portions;
     }
 
@@ -320,17 +325,18 @@ int had = out.length();
 
     private void decode(Portion portion, int mostBytes) {
         RecordDecoder decoder = new RecordDecoder(spec, errorsId, registry);
-        
+
         portion.edits = new RowBuilder(64 * portion.count);
         for (List<ConsumerRecord<byte[], byte[]>> records : portion.lists) {
             for (ConsumerRecord<byte[], byte[]> record : records) {
                 if (portion.edits.length() > mostBytes) {
- portion.isCutShort = true;
- return;
-}
-RecordDecoder.Outcome outcome = record.timestamp() <= place.truncatedAtMillis()
+                    portion.isCutShort = true;
+                    return;
+                }
+                RecordDecoder.Outcome outcome = record.timestamp() <= place.truncatedAtMillis()
                         ? RecordDecoder.Outcome.TAKEN
-                        : decoder.decode(record, portion.firstSerial + portion.decoded, portion.edits); portion.decoded++;
+                        : decoder.decode(record, portion.firstSerial + portion.decoded, portion.edits);
+                portion.decoded++;
                 if (outcome == RecordDecoder.Outcome.TRUNCATION) {
                     portion.truncation = record;
                     return;

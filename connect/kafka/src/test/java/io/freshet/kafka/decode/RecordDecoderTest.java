@@ -1,30 +1,31 @@
 package io.freshet.kafka.decode;
 
-import java.nio.ByteBuffer;
-import io.freshet.plan.ColumnDef;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.freshet.expr.Datum;
-import io.freshet.plan.Declaration;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
-import io.freshet.core.row.RowBuilder;
-import io.freshet.core.storage.Slice;
-import io.freshet.expr.SqlType;
-import io.freshet.plan.TableDef;
-import org.junit.jupiter.api.Test;
-import io.freshet.expr.value.ValueType;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.storage.Slice;
+import io.freshet.expr.Datum;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.value.ValueType;
+import io.freshet.plan.ColumnDef;
+import io.freshet.plan.Declaration;
+import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
 import io.freshet.source.log.Changes;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RecordDecoderTest {
     private static final long TABLE = 7;
@@ -33,8 +34,12 @@ class RecordDecoderTest {
     private static RecordDecoder decoder(List<ColumnDef> columns, List<Integer> key, Map<String, String> more) {
         Map<String, String> options = new HashMap<>(more);
         options.put("topic", "t");
-        return new RecordDecoder(TableSpec.of(new TableDef(TABLE, "s", "t", columns, key)
-                .with(Upstream.declared(TABLE, columns.size(), new Declaration(options, Datum.NULL, ERRORS, false)))), ERRORS, null);
+        return new RecordDecoder(
+                TableSpec.of(new TableDef(TABLE, "s", "t", columns, key)
+                        .with(Upstream.declared(
+                                TABLE, columns.size(), new Declaration(options, Datum.NULL, ERRORS, false)))),
+                ERRORS,
+                null);
     }
 
     /** The text of the last column, or the reason in the table of errors. */
@@ -49,7 +54,9 @@ class RecordDecoderTest {
                 return "bad: " + row.getLast().text();
             }
             Datum found = row.isEmpty() ? Datum.NULL : row.get(column);
-            text = found.isNull() || found instanceof Datum.Failure ? "null" : ValueType.of(type).format(found);
+            text = found.isNull() || found instanceof Datum.Failure
+                    ? "null"
+                    : ValueType.of(type).format(found);
         }
         return text;
     }
@@ -75,6 +82,8 @@ class RecordDecoderTest {
             float4      | {"v": 0.1}                           | 0.1
             bool        | {"v": true}                          | t
             text        | {"v": 17}                            | 17
+            text        | {"v": 0.0000001}                     | 0.0000001
+            text        | {"v": -0.0}                          | -0.0
             text        | {"v": "é?"}                          | é?
             text        | {"v": "\\ud800"}                      | bad: column v:
             text        | {"v": "\\u0000"}                      | bad: column v:
@@ -87,14 +96,19 @@ class RecordDecoderTest {
             """)
     void readsJson(String typeName, String json, String expected) {
         SqlType type = SqlType.named(typeName, List.of());
-        String found = outcome(decoder(List.of(ColumnDef.of("v", type)), List.of(), Map.of()), json.getBytes(UTF_8), type, 0);
-        assertThat(expected.startsWith("bad") ? found.substring(0, Math.min(found.length(), expected.length())) : found).as(found).isEqualTo(expected);
+        String found =
+                outcome(decoder(List.of(ColumnDef.of("v", type)), List.of(), Map.of()), json.getBytes(UTF_8), type, 0);
+        assertThat(expected.startsWith("bad") ? found.substring(0, Math.min(found.length(), expected.length())) : found)
+                .as(found)
+                .isEqualTo(expected);
     }
 
     @Test
     void readsAByteOrderMarkAndTimesSince1970() {
-        RecordDecoder decoder = decoder(List.of(ColumnDef.of("v", SqlType.TIMESTAMPTZ)), List.of(), Map.of("epoch_unit", "s"));
-        assertThat(outcome(decoder, "\uFEFF{\"v\": 1700000000.25}\r\n".getBytes(UTF_8), SqlType.TIMESTAMPTZ, 0)).isEqualTo("2023-11-14 22:13:20.25+00");
+        RecordDecoder decoder =
+                decoder(List.of(ColumnDef.of("v", SqlType.TIMESTAMPTZ)), List.of(), Map.of("epoch_unit", "s"));
+        assertThat(outcome(decoder, "\uFEFF{\"v\": 1700000000.25}\r\n".getBytes(UTF_8), SqlType.TIMESTAMPTZ, 0))
+                .isEqualTo("2023-11-14 22:13:20.25+00");
     }
 
     @ParameterizedTest
@@ -113,21 +127,35 @@ class RecordDecoderTest {
     void readsDebeziumsValues(String typeName, String value, @Nullable String field, String expected) {
         SqlType type = SqlType.named(typeName, List.of());
         String payload = "{\"op\": \"c\", \"after\": {\"v\": " + value + "}}";
-        String json = field == null ? payload : "{\"schema\": {\"fields\": [{\"field\": \"after\", \"fields\": [{\"field\": \"v\", " + field + "}]}]}, \"payload\": " + payload + "}";
-        RecordDecoder decoder = decoder(List.of(ColumnDef.of("k", SqlType.INT4), ColumnDef.of("v", type)), List.of(0), Map.of("envelope", "debezium"));
+        String json = field == null
+                ? payload
+                : "{\"schema\": {\"fields\": [{\"field\": \"after\", \"fields\": [{\"field\": \"v\", " + field
+                        + "}]}]}, \"payload\": " + payload + "}";
+        RecordDecoder decoder = decoder(
+                List.of(ColumnDef.of("k", SqlType.INT4), ColumnDef.of("v", type)),
+                List.of(0),
+                Map.of("envelope", "debezium"));
         String found = outcome(decoder, json.getBytes(UTF_8), type, 1);
-        assertThat(expected.startsWith("bad") ? found.substring(0, Math.min(found.length(), expected.length())) : found).as(found).isEqualTo(expected);
+        assertThat(expected.startsWith("bad") ? found.substring(0, Math.min(found.length(), expected.length())) : found)
+                .as(found)
+                .isEqualTo(expected);
     }
 
     @Test
     void aDamagedRecordIsARowOrAnErrorWithAReasonOfOurs() {
-        List<ColumnDef> columns = List.of(ColumnDef.of("a", SqlType.INT4), ColumnDef.of("b", SqlType.TIMESTAMPTZ), ColumnDef.of("c", SqlType.NUMERIC.array()), ColumnDef.of("d", SqlType.JSONB));
+        List<ColumnDef> columns = List.of(
+                ColumnDef.of("a", SqlType.INT4),
+                ColumnDef.of("b", SqlType.TIMESTAMPTZ),
+                ColumnDef.of("c", SqlType.NUMERIC.array()),
+                ColumnDef.of("d", SqlType.JSONB));
         RecordDecoder decoder = decoder(columns, List.of(), Map.of("epoch_unit", "ms"));
-        byte[] sound = "{\"a\": 12, \"b\": 1700000000000, \"c\": [1.5e3, null], \"d\": {\"é\": [true, \"\\u0041\"]}}".getBytes(UTF_8);
+        byte[] sound = "{\"a\": 12, \"b\": 1700000000000, \"c\": [1.5e3, null], \"d\": {\"é\": [true, \"\\u0041\"]}}"
+                .getBytes(UTF_8);
         Random random = new Random(1);
         for (int i = 0; i < 50_000; i++) {
             byte[] damaged = sound.clone();
-            damaged[random.nextInt(damaged.length)] = random.nextBoolean() ? (byte) random.nextInt() : sound[random.nextInt(sound.length)];
+            damaged[random.nextInt(damaged.length)] =
+                    random.nextBoolean() ? (byte) random.nextInt() : sound[random.nextInt(sound.length)];
             assertThat(outcome(decoder, damaged, SqlType.INT4, 0)).matches("(?s)-?\\d+|null|bad: (it|column) .*");
         }
     }
@@ -140,8 +168,11 @@ class RecordDecoderTest {
         byte[] huge = {(byte) 0xF0, (byte) 0xFF, (byte) 0xFF, (byte) 0xFF, 0x07};
         byte[] deep = new byte[30_000];
         IntStream.range(0, deep.length / 3).forEach(level -> deep[3 * level + 2] = 2);
-        for (byte[] bytes : List.of(huge, ByteBuffer.allocate(6).put((byte) 0).put(huge).array(), deep)) {
-            assertThatThrownBy(() -> AvroValues.read(schema, bytes, 0)).isInstanceOf(BadRecord.class).hasMessageMatching(".*(said to have|too many values).*");
+        for (byte[] bytes :
+                List.of(huge, ByteBuffer.allocate(6).put((byte) 0).put(huge).array(), deep)) {
+            assertThatThrownBy(() -> AvroValues.read(schema, bytes, 0))
+                    .isInstanceOf(BadRecord.class)
+                    .hasMessageMatching(".*(said to have|too many values).*");
         }
     }
 }

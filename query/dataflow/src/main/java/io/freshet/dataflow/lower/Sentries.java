@@ -4,6 +4,7 @@ import io.freshet.dataflow.graph.Audience;
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
+import io.freshet.plan.DeclaredTables;
 import io.freshet.plan.Plan;
 import io.freshet.plan.ViewDef;
 import java.util.ArrayList;
@@ -95,13 +96,10 @@ public final class Sentries {
         });
     }
 
-    /** A bad record may have been a delete, or another key's, so its row fails even a view that only counts it. */
     private static BitSet withDeclaredKey(Plan leaf, BitSet used) {
         BitSet guarded = (BitSet) used.clone();
-        if (leaf instanceof Plan.TableScan scan
-                && scan.table().isDeclared()
-                && !scan.table().primaryKey().isEmpty()) {
-            guarded.set(scan.table().primaryKey().getFirst());
+        if (leaf instanceof Plan.TableScan scan) {
+            DeclaredTables.guardOf(scan.table()).ifPresent(guarded::set);
         }
         return guarded;
     }

@@ -42,7 +42,7 @@ final class IndexBinder {
             throw Names.wrongKind(relation, ObjectKind.MATERIALIZED_VIEW);
         }
         if (catalog.followed(relation.qualifiedName().schema()).isPresent()) {
-            throw SqlException.unsupported("CREATE INDEX on a table of a PostgreSQL source");
+            throw SqlException.unsupported("CREATE INDEX on a table of a followed source");
         }
         names.requireOwner(relation);
         QualifiedName on = relation.qualifiedName();

@@ -254,7 +254,7 @@ final class ObjectBinder {
     private List<CatalogChange> handOver(CatalogObject object, long heir) {
         if (object.kind() == ObjectKind.SOURCE
                 || (object.schema() != null && catalog.followed(object.schema()).isPresent())) {
-            throw SqlException.unsupported("an owner for a PostgreSQL source or its tables");
+            throw SqlException.unsupported("an owner for a followed source or its tables");
         }
         long id = object.id();
         long owner = catalog.rights().ownerOf(id);

@@ -1,6 +1,5 @@
 package io.freshet.cli.command;
 
-import java.util.Optional;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.bench.events.EventRun;
@@ -16,6 +15,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -64,9 +64,9 @@ final class EventsCommand extends BaseCommand {
     private @Nullable String brokers;
 
     @Option(names = "--profile", description = "Also print where the time goes.")
-private boolean isProfiled;
+    private boolean isProfiled;
 
-@Option(names = "--dir", paramLabel = "D", description = "Keep the cluster's files and logs in this new folder.")
+    @Option(names = "--dir", paramLabel = "D", description = "Keep the cluster's files and logs in this new folder.")
     private @Nullable Path dir;
 
     @Override
@@ -92,7 +92,9 @@ private boolean isProfiled;
                     ThreadLocalRandom.current().nextLong(),
                     trucks,
                     rate,
-                    warmUp, seconds, isProfiled);
+                    warmUp,
+                    seconds,
+                    isProfiled);
             print(new EventRun(
                             cluster,
                             plan,
@@ -111,7 +113,7 @@ private boolean isProfiled;
 
     private void print(EventRun.Result result) {
         out().print(result.profile());
-out().println("Cores: " + result.cores());
+        out().println("Cores: " + result.cores());
         out().println("Memory at the start or the end, MB: " + result.peakMemoryMb());
         result.stages().forEach((stage, millis) -> out().println("Stage " + stage + ", ms: " + millis));
         out().println("From an event's time to its acknowledgement, ms: " + result.acknowledgement());

@@ -140,7 +140,8 @@ public record ClusterStatus(List<Node> nodes, List<Source> sources, List<ViewSta
                 .map(roll::get)
                 .filter(heard -> heard != null && heard.isRecent(System.nanoTime()))
                 .flatMap(heard -> heard.vitals().meters().stream())
-                .filter(meter -> meter.name().matches("freshet\\.\\w+\\.(head|replayed)") && meter.tags().containsKey("source"))
+                .filter(meter -> meter.name().matches("freshet\\.\\w+\\.(head|replayed)")
+                        && meter.tags().containsKey("source"))
                 .forEach(meter -> gauges.computeIfAbsent(
                                 String.valueOf(meter.tags().get("source")), _ -> new TreeMap<>())
                         .put(meter.name().substring(meter.name().lastIndexOf('.') + 1), (long) meter.value()));
@@ -148,7 +149,9 @@ public record ClusterStatus(List<Node> nodes, List<Source> sources, List<ViewSta
                 .map(each -> new Source(
                         each.getKey(),
                         each.getValue().get("head"),
-                        !each.getValue().containsKey("replayed") ? List.of() : List.of(new Replica("standby", each.getValue().get("replayed")))));
+                        !each.getValue().containsKey("replayed")
+                                ? List.of()
+                                : List.of(new Replica("standby", each.getValue().get("replayed")))));
     }
 
     private static @Nullable Long position(@Nullable NodeStatus status) {

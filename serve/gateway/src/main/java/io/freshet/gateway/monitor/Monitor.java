@@ -138,7 +138,8 @@ public final class Monitor {
                 .toList();
         List<SourceState> sources = catalog.sources().stream()
                 .map(name -> catalog.followed(name)
-                        .map(followed -> SourceState.ofFollowed(followed, cluster.capture(followed).status(), heads))
+                        .map(followed -> SourceState.ofFollowed(
+                                followed, cluster.capture(followed).status(), heads))
                         .orElseGet(() -> SourceState.of(name, nodes, heard, heads)))
                 .toList();
         return new Sample(

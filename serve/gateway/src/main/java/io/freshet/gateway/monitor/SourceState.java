@@ -1,9 +1,9 @@
 package io.freshet.gateway.monitor;
 
-import io.freshet.plan.SourceDef;
 import io.freshet.connect.api.SourceStatus;
 import io.freshet.gateway.auth.User;
 import io.freshet.plan.Catalog;
+import io.freshet.plan.SourceDef;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.roll.Heard;
 import java.util.List;
@@ -35,7 +35,7 @@ public record SourceState(
      *
      * @param server the one that is decoded
      * @param behindBytes how much of the primary's log that server has yet to replay; null unless both are heard
- * @param slotBytes null for a source that has no slot
+     * @param slotBytes null for a source that has no slot
      */
     public record Capture(
             String state,
@@ -62,7 +62,7 @@ public record SourceState(
 
     /** A followed source, whose status is null if the capture nodes don't answer. */
     static SourceState ofFollowed(SourceDef source, @Nullable SourceStatus status, HeadHistory heads) {
- String name = source.name();
+        String name = source.name();
         SourceStatus.Primary primary = status == null ? null : status.primary();
         Capture capture = status == null
                 ? new Capture("unknown", "the capture nodes have no leader", null, null, null)

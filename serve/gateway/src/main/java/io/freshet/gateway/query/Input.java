@@ -4,6 +4,7 @@ import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.eval.Evaluator;
+import io.freshet.plan.DeclaredTables;
 import io.freshet.plan.SortKey;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
@@ -43,6 +44,7 @@ sealed interface Input {
                     .toList();
             BitSet columns = (BitSet) read.clone();
             columns.or(Exprs.columns(where));
+            DeclaredTables.guardOf(table).ifPresent(columns::set);
             return new Table(
                     new Operation.Scan(table, where, outputs, Long.MAX_VALUE),
                     columns.stream().toArray(),

@@ -438,10 +438,15 @@ final class InputReader {
         FollowedTables followed = new FollowedTables(cluster.catalog());
         for (Input.Table input : tables) {
             TableDef table = input.scan().table();
+            if (table.isDeclared() && table.isTentative()) {
+                throw SqlException.unsupported("reading a table of a topic in the transaction that declares it");
+            }
             if (followed.isAltered(table)) {
                 throw new SqlException(
                         SqlState.UNDEFINED_TABLE,
-                        "table " + table.qualifiedName() + " was altered in PostgreSQL as it was read");
+                        "table " + table.qualifiedName()
+                                + (table.isDeclared() ? " was dropped or begun again" : " was altered in PostgreSQL")
+                                + " as it was read");
             }
             if (!followed.isReadyAt(table, moment.frontier())) {
                 throw new SqlException(

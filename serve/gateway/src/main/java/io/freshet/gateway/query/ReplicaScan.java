@@ -4,6 +4,7 @@ import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.RowFormat;
 import io.freshet.core.row.RowReader;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
@@ -15,6 +16,7 @@ import io.freshet.gateway.cluster.ReplicaRows;
 import io.freshet.gateway.rows.Beginning;
 import io.freshet.gateway.rows.RowSource;
 import io.freshet.gateway.rows.Rows;
+import io.freshet.plan.DeclaredTables;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.read.Conditions;
 import io.freshet.runtime.Timer;
@@ -101,7 +103,14 @@ record ReplicaScan(Input.Table input, Bindings bindings, long position) {
 
     private RowBatch passing(RowBatch narrow) {
         RowBatch rows = widen(narrow);
-        return input.scan().where().equals(Exprs.TRUE) ? rows : Rows.filter(rows, width(), input.filter(), bindings);
+        RowBatch passed =
+                input.scan().where().equals(Exprs.TRUE) ? rows : Rows.filter(rows, width(), input.filter(), bindings);
+        DeclaredTables.guardOf(input.scan().table()).ifPresent(place -> {
+            for (RowBatch.Cursor entry = passed.cursor(); entry.next(); ) {
+                Rows.check(entry.data(), RowFormat.skip(entry.data(), entry.offset(), place));
+            }
+        });
+        return passed;
     }
 
     /** The rows that {@link TableRead#digesting} would have digested at the position. */

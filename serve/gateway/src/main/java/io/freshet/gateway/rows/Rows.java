@@ -100,7 +100,7 @@ public final class Rows {
     }
 
     /** Fails if the value that starts here is an ERROR. */
-    static void check(byte[] row, int at) {
+    public static void check(byte[] row, int at) {
         if (RowFormat.tag(row, at) == RowFormat.ERROR) {
             throw new RowReader()
                     .wrap(row, at, RowFormat.skip(row, at) - at)

@@ -32,8 +32,10 @@ const captureLines = ({ state, trouble, server, behind_bytes, slot_bytes }) => [
   el("span", { class: "replica quiet" }, server ?? (slot_bytes === undefined ? "Its upstream" : "PostgreSQL")),
   el("span", { class: "quiet" }, behind_bytes === undefined ? "–" : `${bytes(behind_bytes)} behind`),
   el("span", {}, el("span", { class: `pill ${state === "streaming" ? "good" : "late"}` }, state)),
-  slot_bytes !== undefined && [el("span", { class: "replica quiet" }, "Log that its slot holds back"),
-  el("span", { class: "quiet" }, bytes(slot_bytes)),
-  el("span", {}),],
+  slot_bytes !== undefined && [
+    el("span", { class: "replica quiet" }, "Log that its slot holds back"),
+    el("span", { class: "quiet" }, bytes(slot_bytes)),
+    el("span", {}),
+  ],
   trouble && el("p", { class: "notice late" }, trouble),
 ];

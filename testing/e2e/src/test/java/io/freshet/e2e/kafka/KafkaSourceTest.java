@@ -61,11 +61,12 @@ class KafkaSourceTest {
                 .containsExactly(
                         "7|2027-01-04 12:30:00+00|52.5|{a,NULL}|{\"x\": 1.50}|1|0|2023-11-14 22:13:20+00|t7|{\"trace\": \"abc\"}");
 
-        trial.sql("CREATE MATERIALIZED VIEW last_lat AS SELECT DISTINCT ON (truck) truck, lat FROM gps.pings ORDER BY truck, at DESC NULLS LAST");
-trial.send("pings", 0, null, "{'truck': 7, 'at': '2027-01-05', 'lat': 53}");
-assertThat(trial.fresh("last_lat")).containsExactly("7|53");
-trial.send("pings", 0, null, "{'truck': 7, 'at': '2027-01-03', 'lat': 51}");
-assertThat(trial.fresh("last_lat")).containsExactly("7|53");
+        trial.sql(
+                "CREATE MATERIALIZED VIEW last_lat AS SELECT DISTINCT ON (truck) truck, lat FROM gps.pings ORDER BY truck, at DESC NULLS LAST");
+        trial.send("pings", 0, null, "{'truck': 7, 'at': '2027-01-05', 'lat': 53}");
+        assertThat(trial.fresh("last_lat")).containsExactly("7|53");
+        trial.send("pings", 0, null, "{'truck': 7, 'at': '2027-01-03', 'lat': 51}");
+        assertThat(trial.fresh("last_lat")).containsExactly("7|53");
         trial.growTopic("pings", 3);
         trial.send("pings", 2, null, "{'truck': '8'}");
         assertThat(trial.fresh("per_truck")).containsExactlyInAnyOrder("7|3", "8|1");
@@ -116,6 +117,7 @@ assertThat(trial.fresh("last_lat")).containsExactly("7|53");
 
         trial.send("trucks", 0, null, "{'load': 1}");
         trial.assertRefused("22000", "has a key that can't be read", "REFRESH MATERIALIZED VIEW fleet", "TABLE fleet");
+        trial.assertRefused("22000", "has a key that can't be read", "SELECT count(*) FROM gps.trucks");
         trial.send("trucks", 0, null, null);
         assertThat(trial.fresh("fleet")).containsExactly("2");
         assertThat(trial.sql("SELECT record_offset FROM gps.trucks_errors ORDER BY 1"))
@@ -123,18 +125,19 @@ assertThat(trial.fresh("last_lat")).containsExactly("7|53");
     }
 
     @Test
-void takesSmallRecordsWhoseRowsAreHuge() throws Exception {
- trial.createTopic("padded", 1);
- try (KafkaProducer<byte[], byte[]> producer = trial.producer(Map.of())) {
-  for (int n = 0; n < 2000; n++) {
-   var _ = producer.send(new ProducerRecord<>("padded", bytes("" + n % 10), bytes("{'n': " + n + ", 'pad': ''}")));
-  }
- }
- trial.sql("CREATE TABLE gps.padded (id int PRIMARY KEY, n int, pad char(100000)) WITH (topic = 'padded')");
- assertThat(trial.sql("SELECT count(*), min(n) FROM gps.padded")).containsExactly("10|1990");
-}
+    void takesSmallRecordsWhoseRowsAreHuge() throws Exception {
+        trial.createTopic("padded", 1);
+        try (KafkaProducer<byte[], byte[]> producer = trial.producer(Map.of())) {
+            for (int n = 0; n < 2000; n++) {
+                var _ = producer.send(
+                        new ProducerRecord<>("padded", bytes("" + n % 10), bytes("{'n': " + n + ", 'pad': ''}")));
+            }
+        }
+        trial.sql("CREATE TABLE gps.padded (id int PRIMARY KEY, n int, pad char(100000)) WITH (topic = 'padded')");
+        assertThat(trial.sql("SELECT count(*), min(n) FROM gps.padded")).containsExactly("10|1990");
+    }
 
-@Test
+    @Test
     void aKeyInTwoPartitionsGoesByItsLatestTimestamp() throws Exception {
         trial.createTopic("moved", 2);
         trial.sql("CREATE TABLE gps.moved (id text PRIMARY KEY, v int) WITH (topic = 'moved', key_format = 'text')");
@@ -247,6 +250,10 @@ void takesSmallRecordsWhoseRowsAreHuge() throws Exception {
     @Test
     void refusesWhatItCannotKeepItsPromisesFor() throws Exception {
         trial.createTopic(new NewTopic("compacted", 1, (short) 1).configs(Map.of("cleanup.policy", "compact")));
+        trial.assertRefused(
+                "0A000",
+                "in the transaction that declares it",
+                "CREATE TABLE gps.refused (id int PRIMARY KEY) WITH (topic = 'compacted'); TABLE gps.refused");
         String create = "CREATE TABLE gps.refused (id int, at timestamptz) ";
         trial.assertRefused("42P16", "needs WITH (topic", create);
         trial.assertRefused("42704", "topic absent does not exist", create + "WITH (topic = 'absent')");

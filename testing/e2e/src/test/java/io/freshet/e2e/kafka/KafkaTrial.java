@@ -1,11 +1,5 @@
 package io.freshet.e2e.kafka;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.Set;
-import org.apache.kafka.clients.admin.ListOffsetsOptions;
-import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,14 +15,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
@@ -71,11 +71,22 @@ final class KafkaTrial implements AutoCloseable {
 
     /** The last statement's rows, with bars between their values. */
     static List<String> run(TestCluster cluster, String... statements) throws SQLException {
+        try (Connection connection = connect(cluster)) {
+            return run(connection, statements);
+        }
+    }
+
+    static Connection connect(TestCluster cluster) throws SQLException {
+        Connection connection = cluster.connect(1);
+        run(connection, "SET TimeZone = 'UTC'; SET statement_timeout = " + PATIENCE.toMillis());
+        return connection;
+    }
+
+    static List<String> run(Connection connection, String... statements) throws SQLException {
         List<String> rows = new ArrayList<>();
-        try (Connection connection = cluster.connect(1);
-                Statement statement = connection.createStatement()) {
+        try (Statement statement = connection.createStatement()) {
             statement.setEscapeProcessing(false);
-            statement.execute("SET TimeZone = 'UTC'; SET statement_timeout = " + PATIENCE.toMillis());
+
             for (String sql : statements) {
                 rows.clear();
                 for (ResultSet row = statement.execute(sql) ? statement.getResultSet() : null;
@@ -138,24 +149,44 @@ final class KafkaTrial implements AutoCloseable {
     }
 
     /** Also past open transactions. */
-Map<TopicPartition, Long> endsOf(Set<TopicPartition> partitions) throws Exception {
- return admin.listOffsets(partitions.stream().collect(Collectors.toMap(each -> each, _ -> OffsetSpec.latest()))).all().get().entrySet().stream()
-  .collect(Collectors.toMap(Map.Entry::getKey, end -> end.getValue().offset()));
-}
+    Map<TopicPartition, Long> endsOf(Set<TopicPartition> partitions) throws Exception {
+        return admin
+                .listOffsets(partitions.stream().collect(Collectors.toMap(each -> each, _ -> OffsetSpec.latest())))
+                .all()
+                .get()
+                .entrySet()
+                .stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, end -> end.getValue().offset()));
+    }
 
-boolean hasOpenTransaction(List<String> topics, int partitions) throws Exception {
- Map<TopicPartition, Long> ends = endsOf(topics.stream().flatMap(topic -> IntStream.range(0, partitions).mapToObj(each -> new TopicPartition(topic, each))).collect(Collectors.toSet()));
- return admin.listOffsets(ends.keySet().stream().collect(Collectors.toMap(each -> each, _ -> OffsetSpec.latest())), new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
-   .all().get().entrySet().stream().anyMatch(stable -> stable.getValue().offset() < ends.getOrDefault(stable.getKey(), 0L));
-}
+    boolean hasOpenTransaction(List<String> topics, int partitions) throws Exception {
+        Map<TopicPartition, Long> ends = endsOf(topics.stream()
+                .flatMap(topic -> IntStream.range(0, partitions).mapToObj(each -> new TopicPartition(topic, each)))
+                .collect(Collectors.toSet()));
+        return admin
+                .listOffsets(
+                        ends.keySet().stream().collect(Collectors.toMap(each -> each, _ -> OffsetSpec.latest())),
+                        new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
+                .all()
+                .get()
+                .entrySet()
+                .stream()
+                .anyMatch(stable -> stable.getValue().offset() < ends.getOrDefault(stable.getKey(), 0L));
+    }
 
-/** Waits until every replica is in step, so that the next fault may take another. */
-void awaitReplicas() throws Exception {
- eventually(() -> assertThat(admin.describeTopics(admin.listTopics().names().get()).allTopicNames().get().values())
-   .allMatch(topic -> topic.partitions().stream().allMatch(each -> each.isr().size() == each.replicas().size())));
-}
+    /** Waits until every replica is in step, so that the next fault may take another. */
+    void awaitReplicas() throws Exception {
+        eventually(() -> assertThat(
+                        admin.describeTopics(admin.listTopics().names().get())
+                                .allTopicNames()
+                                .get()
+                                .values())
+                .allMatch(topic -> topic.partitions().stream()
+                        .allMatch(each -> each.isr().size() == each.replicas().size())));
+    }
 
-/** As retention does. */
+    /** As retention does. */
     void purge(String topic, int partition, long before) throws Exception {
         admin.deleteRecords(Map.of(new TopicPartition(topic, partition), RecordsToDelete.beforeOffset(before)))
                 .all()

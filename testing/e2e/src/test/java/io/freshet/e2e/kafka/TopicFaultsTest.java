@@ -1,27 +1,29 @@
 package io.freshet.e2e.kafka;
 
-import org.junit.jupiter.api.AfterAll;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import io.freshet.servers.KafkaBroker;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.Random;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import io.freshet.e2e.TestCluster;
-import java.util.concurrent.TimeUnit;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.freshet.e2e.kafka.KafkaTrial.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.e2e.TestCluster;
+import io.freshet.servers.KafkaBroker;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Producers write to three brokers while a seed picks what fails, and a reader compares the views with the topics throughout. */
 class TopicFaultsTest {
@@ -78,10 +80,17 @@ class TopicFaultsTest {
 
     @BeforeAll
     static void start() {
-        BROKERS.add(KafkaBroker.start("auto.create.topics.enable=false", "min.insync.replicas=2", "transaction.state.log.replication.factor=3",
-                "broker.session.timeout.ms=3000", "broker.heartbeat.interval.ms=500", "log.cleaner.backoff.ms=200"));
+        BROKERS.add(KafkaBroker.start(
+                "auto.create.topics.enable=false",
+                "min.insync.replicas=2",
+                "transaction.state.log.replication.factor=3",
+                "broker.session.timeout.ms=3000",
+                "broker.heartbeat.interval.ms=500",
+                "log.cleaner.backoff.ms=200"));
         Stream.of(2, 3).forEach(id -> BROKERS.add(BROKERS.getFirst().join(id)));
-        trial = new KafkaTrial(TestCluster.start(List.of("orders")), BROKERS.stream().map(KafkaBroker::address).collect(Collectors.joining(",")));
+        trial = new KafkaTrial(
+                TestCluster.start(List.of("orders")),
+                BROKERS.stream().map(KafkaBroker::address).collect(Collectors.joining(",")));
     }
 
     @AfterAll
@@ -104,13 +113,22 @@ class TopicFaultsTest {
         define(name);
         List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
         Collections.shuffle(faults, random);
-        try (Traffic traffic = new Traffic(trial, name, name + "-states")) {
+        try (Traffic traffic = new Traffic(trial, name, name + "-states");
+                Connection session = KafkaTrial.connect(trial.cluster)) {
             AtomicInteger seen = new AtomicInteger();
-            Loop reader = new Loop(seed, 50, _ -> read(name, traffic, seen));
+            Loop reader = new Loop(seed, 50, _ -> read(session, name, traffic, seen));
             for (int round = 0; round < ROUNDS; round++) {
-                List<Loop> writers = Stream.<Step>of(traffic::sendEvent, traffic::sendState, traffic::sendTransaction).map(step -> new Loop(random.nextLong(), 10, step)).toList();
+                List<Loop> writers = Stream.<Step>of(traffic::sendEvent, traffic::sendState, traffic::sendTransaction)
+                        .map(step -> new Loop(random.nextLong(), 10, step))
+                        .toList();
                 writers.forEach(writer -> writer.await(STEPS));
-                strike(faults.get(round % faults.size()), random, name, traffic, () -> writers.getFirst().await(STEPS), folder.resolve("backup" + round));
+                strike(
+                        faults.get(round % faults.size()),
+                        random,
+                        name,
+                        traffic,
+                        () -> writers.getFirst().await(STEPS),
+                        folder.resolve("backup" + round));
                 writers.forEach(writer -> writer.await(STEPS));
                 reader.await(2);
                 writers.forEach(writer -> writer.isOver = true);
@@ -120,7 +138,9 @@ class TopicFaultsTest {
             }
             reader.isOver = true;
             reader.ended.join();
-            eventually(() -> assertThat(traffic.isCompacted()).as("the states have been compacted").isTrue());
+            eventually(() -> assertThat(traffic.isCompacted())
+                    .as("the states have been compacted")
+                    .isTrue());
 
             // These read the topics from their start.
             trial.sql("DROP SOURCE " + name + " CASCADE");
@@ -132,7 +152,9 @@ class TopicFaultsTest {
 
     private static void define(String name) throws Exception {
         eventually(() -> trial.createTopic(new NewTopic(name, 2, (short) 3)));
-        trial.createTopic(new NewTopic(name + "-states", 2, (short) 3).configs(Map.of("cleanup.policy", "compact", "segment.ms", "200", "min.cleanable.dirty.ratio", "0.01")));
+        trial.createTopic(new NewTopic(name + "-states", 2, (short) 3)
+                .configs(
+                        Map.of("cleanup.policy", "compact", "segment.ms", "200", "min.cleanable.dirty.ratio", "0.01")));
         trial.sql("CREATE TABLE orders." + name + " (id bigint PRIMARY KEY)");
         declare(name);
     }
@@ -149,24 +171,27 @@ class TopicFaultsTest {
                     SELECT e.id FROM %1$s.events e LEFT JOIN orders.%1$s p USING (id) WHERE e.placed AND p.id IS NULL""".formatted(name)));
     }
 
-    private static void read(String name, Traffic traffic, AtomicInteger seen) throws Exception {
-        int events = traffic.checkEvents(trial.sql("TABLE " + name + "_events"));
+    private static void read(Connection session, String name, Traffic traffic, AtomicInteger seen) throws Exception {
+        int events = traffic.checkEvents(KafkaTrial.run(session, "TABLE " + name + "_events"));
         assertThat(events).isGreaterThanOrEqualTo(seen.getAndSet(events));
-        traffic.checkStates(trial.sql("TABLE " + name + "_states"), 0);
-        assertThat(trial.sql("TABLE " + name + "_orphans")).isEmpty();
+        traffic.checkStates(KafkaTrial.run(session, "TABLE " + name + "_states"), 0);
+        assertThat(KafkaTrial.run(session, "TABLE " + name + "_orphans")).isEmpty();
     }
 
     /** The brokers have all that will ever be committed, and no transaction is open. So the first fresh read must have it all. */
     private static void checkSettled(String name, Traffic traffic) throws Exception {
         int events = traffic.countEvents();
         trial.awaitState(name, "streaming", "");
-        eventually(() -> assertThat(trial.hasOpenTransaction(List.of(name, name + "-states"), traffic.partitions)).isFalse());
+        eventually(() -> assertThat(trial.hasOpenTransaction(List.of(name, name + "-states"), traffic.partitions))
+                .isFalse());
         assertThat(traffic.checkEvents(trial.fresh(name + "_events"))).isEqualTo(events);
         traffic.checkStates(trial.fresh(name + "_states"), traffic.countStates());
         assertThat(trial.fresh(name + "_orphans")).isEmpty();
     }
 
-    private static void strike(Fault fault, Random random, String name, Traffic traffic, Runnable meanwhile, Path backup) throws Exception {
+    private static void strike(
+            Fault fault, Random random, String name, Traffic traffic, Runnable meanwhile, Path backup)
+            throws Exception {
         TestCluster cluster = trial.cluster;
         switch (fault) {
             case KILL_A_BROKER -> {
@@ -194,7 +219,8 @@ class TopicFaultsTest {
                 }
             }
             case KILL_ALL_CAPTURE_NODES -> killDuring(meanwhile, List.of("capture-1", "capture-2", "capture-3"));
-            case KILL_THE_CONTROLLER_AND_A_WORKER -> killDuring(meanwhile, List.of(leaderOf("controller"), "worker-" + random.nextInt(1, 3)));
+            case KILL_THE_CONTROLLER_AND_A_WORKER ->
+                killDuring(meanwhile, List.of(leaderOf("controller"), "worker-" + random.nextInt(1, 3)));
             case ADD_PARTITIONS -> {
                 int more = traffic.partitions + random.nextInt(1, 3);
                 trial.growTopic(name, more);
@@ -202,11 +228,15 @@ class TopicFaultsTest {
                 traffic.partitions = more;
             }
             case ALTER_AND_BACK_UP -> {
-                trial.sql("CREATE TABLE %1$s.brief (id bigint) WITH (topic = '%1$s')".formatted(name),
-                        "ALTER SOURCE %s SET (brokers '%s', sslmode 'disable')".formatted(name, trial.brokers), "ALTER SOURCE " + name + " RESYNC");
+                trial.sql(
+                        "CREATE TABLE %1$s.brief (id bigint) WITH (topic = '%1$s')".formatted(name),
+                        "ALTER SOURCE %s SET (brokers '%s', sslmode 'disable')".formatted(name, trial.brokers),
+                        "ALTER SOURCE " + name + " RESYNC");
                 eventually(() -> cluster.freshet("backup", "--to", backup).succeeded());
                 List<String> surplus = new ArrayList<>();
-                eventually(() -> surplus.addAll(trial.sql("SELECT (SELECT count(*) FROM %1$s.brief) - (SELECT count(*) FROM %1$s.events)".formatted(name))));
+                eventually(() -> surplus.addAll(
+                        trial.sql("SELECT (SELECT count(*) FROM %1$s.brief) - (SELECT count(*) FROM %1$s.events)"
+                                .formatted(name))));
                 assertThat(surplus).containsExactly("0");
                 trial.sql("DROP TABLE " + name + ".brief");
             }

@@ -1,16 +1,17 @@
 package io.freshet.e2e.kafka;
 
-import java.util.Base64;
-import java.util.concurrent.ConcurrentHashMap;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.util.Map;
-import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Base64;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /** Stands in for a schema registry or an issuer of tokens: it gives the JSON that it has for a path, to one login. */
 final class WebStandIn implements AutoCloseable {
@@ -37,8 +38,14 @@ final class WebStandIn implements AutoCloseable {
 
     private void answer(HttpExchange exchange) throws IOException {
         Supplier<Object> found = answers.get(exchange.getRequestURI().getPath());
-        int status = isDown ? 503 : !authorization.equals(exchange.getRequestHeaders().getFirst("Authorization")) ? 401 : found == null ? 404 : 200;
-        Object content = status == 200 && found != null ? found.get() : Map.of("error_code", status * 100 + 3, "error", "refused");
+        int status = isDown
+                ? 503
+                : !authorization.equals(exchange.getRequestHeaders().getFirst("Authorization"))
+                        ? 401
+                        : found == null ? 404 : 200;
+        Object content = status == 200 && found != null
+                ? found.get()
+                : Map.of("error_code", status * 100 + 3, "error", "refused");
         byte[] body = new ObjectMapper().writeValueAsBytes(content);
         try (exchange) {
             exchange.sendResponseHeaders(status, body.length);

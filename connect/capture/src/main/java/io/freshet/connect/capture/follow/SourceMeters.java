@@ -28,14 +28,14 @@ final class SourceMeters implements AutoCloseable {
                 "stopped",
                 "1 while the source waits for an operator",
                 () -> status.state() == SourceStatus.State.STOPPED ? 1 : 0);
-        
+
         add("snapshot.percent", "How far the snapshot in progress is", () -> status.snapshotPercent());
         add("head", "The position that the source has been captured up to", () -> head);
         if (!countsBytes) {
- return;
-}
-add("slot.bytes", "The most log that a server keeps for the source's slot", () -> status.slotBytes());
-add("replayed", "The position that the decoded server has replayed", () -> status.replayed());
+            return;
+        }
+        add("slot.bytes", "The most log that a server keeps for the source's slot", () -> status.slotBytes());
+        add("replayed", "The position that the decoded server has replayed", () -> status.replayed());
         add("lag.bytes", "The primary's log that is not yet captured", () -> {
             SourceStatus.Primary primary = status.primary();
             return primary == null || head == 0 ? 0 : Math.max(0, primary.position() - head);

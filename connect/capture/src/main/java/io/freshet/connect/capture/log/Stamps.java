@@ -6,7 +6,10 @@ import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.storage.Slice;
+import io.freshet.expr.Datum;
+import io.freshet.expr.value.ValueType;
 import io.freshet.plan.TableDef;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out {@link StampedEdits}. */
@@ -62,11 +65,22 @@ final class Stamps {
                 at = RowFormat.skip(sent.data(), at), place++) {
             if (Edits.isUnchanged(sent.data(), at)) {
                 built.addError(Edits.absence(
-                        table, place, SqlState.DATA_EXCEPTION, "an update left out, and no earlier record has"));
+                        table,
+                        place,
+                        SqlState.DATA_EXCEPTION,
+                        "an update left out, and no earlier record has. Send all of the row with the key "
+                                + keyOf(table, sent)));
             } else {
                 built.addEncoded(sent.data(), at, RowFormat.skip(sent.data(), at) - at);
             }
         }
+    }
+
+    private static String keyOf(TableDef table, Slice row) {
+        return table.primaryKey().stream()
+                .map(place -> ValueType.of(table.columns().get(place).type())
+                        .format(Datum.decode(row.data(), RowFormat.skip(row.data(), row.offset(), place))))
+                .collect(Collectors.joining(", ", "(", ")"));
     }
 
     private static Slice afterColumns(Slice row, TableDef table) {
