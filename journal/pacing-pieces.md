@@ -25,3 +25,5 @@ The merge of a big transaction used to wait 4 s, to leave the cores to the views
 | --- | --- | --- | --- |
 | `COPY` of 10 million rows | 65 s | 162 ms | 16 ms |
 | `UPDATE` of 11 million | 222 s | 613 ms, and 1,068 in the 5 s after it | 112 ms |
+
+That `UPDATE` spent 13% of the loop's samples looking up keys that it was about to write for the first time, and 17% looking up old rows one by one. Both lookups are gone, as is the one for each staged row. That has not been timed.

@@ -40,3 +40,8 @@ One command gives one entry, so it can't log an abort ahead of the commit. The c
 ## Tests
 
 `ReadAheadFaultsTest` keeps rows by key, so a change that comes early, late or twice fails as it comes. In the first twelve seeds each run sealed 12 to 30 transactions ahead, and lost up to 3.
+
+## Left
+
+At full size, making the shadows takes 1.5 to 3 s, which is as long as logging a million rows. Logging the `Begin` once a running statement has changed enough rows would take that off the commit's time.
+But such a transaction may never commit, and groups prepare transactions in the order of their beginnings. So an early one would have to be aborted after a few seconds, and made again at the commit.

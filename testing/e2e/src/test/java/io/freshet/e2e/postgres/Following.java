@@ -256,7 +256,7 @@ final class Following implements AutoCloseable {
         return logs(freshet());
     }
 
-    private static Stream<String> logs(TestCluster cluster) {
+    static Stream<String> logs(TestCluster cluster) {
         try (Stream<Path> files = Files.list(cluster.dir().resolve("logs"))) {
             List<String> lines = new ArrayList<>();
             for (Path file : files.toList()) {
