@@ -74,7 +74,6 @@ public final class RowBag implements MapOwner {
             for (long left = changes - before; left > 0 && row.next(); left--) {
                 add(Slice.of(row), -row.diff());
             }
-            digest = digest.minus(RowDigest.of(batch));
             return false;
         }
     }
@@ -144,24 +143,31 @@ public final class RowBag implements MapOwner {
     }
 
     private void add(RowBatch batch, int sign) {
-        digest = sign > 0 ? digest.plus(RowDigest.of(batch)) : digest.minus(RowDigest.of(batch));
         long[] places = new long[Math.min(batch.size(), PREFETCHED_ROWS)];
         RowBatch.Cursor ahead = batch.cursor();
         RowBatch.Cursor row = batch.cursor();
+        RowDigest.Sum added = new RowDigest.Sum();
         for (int left = batch.size(); left > 0; left -= places.length) {
             int rowCount = Math.min(left, places.length);
             for (int i = 0; i < rowCount && ahead.next(); i++) {
-                places[i] = Slice.of(ahead).place();
+                long hash = Slice.of(ahead).hash();
+                added.add(ahead, hash);
+                places[i] = Slice.placeOf(hash);
             }
             rows.prefetch(places, rowCount);
             for (int i = 0; i < rowCount && row.next(); i++) {
-                add(Slice.of(row), sign * row.diff());
+                add(places[i], Slice.of(row), sign * row.diff());
             }
         }
+        digest = sign > 0 ? digest.plus(added.total()) : digest.minus(added.total());
     }
 
     private void add(Slice row, long diff) {
-        long count = rows.add(row, diff);
+        add(row.place(), row, diff);
+    }
+
+    private void add(long place, Slice row, long diff) {
+        long count = rows.add(place, row, diff);
         changes++;
         negatives += (count < 0 ? 1 : 0) - (count - diff < 0 ? 1 : 0);
     }

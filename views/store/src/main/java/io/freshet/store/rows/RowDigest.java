@@ -13,14 +13,27 @@ import io.freshet.core.storage.Slice;
 public record RowDigest(long checksum, long errors) {
     public static final RowDigest EMPTY = new RowDigest(0, 0);
 
-    public static RowDigest of(RowBatch rows) {
-        long checksum = 0;
-        long errors = 0;
-        for (RowBatch.Cursor row = rows.cursor(); row.next(); ) {
-            checksum += row.diff() * Slice.of(row).hash();
+    /** A digest in the making, for a caller that has each row's hash anyway. */
+    static final class Sum {
+        private long checksum;
+        private long errors;
+
+        void add(RowBatch.Cursor row, long hash) {
+            checksum += row.diff() * hash;
             errors += isError(row) ? row.diff() : 0;
         }
-        return new RowDigest(checksum, errors);
+
+        RowDigest total() {
+            return new RowDigest(checksum, errors);
+        }
+    }
+
+    public static RowDigest of(RowBatch rows) {
+        Sum sum = new Sum();
+        for (RowBatch.Cursor row = rows.cursor(); row.next(); ) {
+            sum.add(row, Slice.of(row).hash());
+        }
+        return sum.total();
     }
 
     /** A view's errors travel among its rows, each as a row of one ERROR value. */
