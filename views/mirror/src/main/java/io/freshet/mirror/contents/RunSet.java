@@ -128,9 +128,8 @@ final class RunSet {
         return unsorted.byteSize() == 0 && sorting.isEmpty();
     }
 
-    /** Whether the loop can add it all up. */
-    boolean isLight() {
-        return byteSize() <= LIGHT_BYTES;
+    boolean isModest() {
+        return byteSize() <= memory.sortedBytes();
     }
 
     /** Changes that add up to all its rows. */
