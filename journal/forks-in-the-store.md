@@ -69,3 +69,27 @@ The leader now measures what a byte costs, and lets 20 ms' worth into the log.
 
 With a switch every second, a subscriber that resumed from before several big steps never got its first line. The store sent a recall ahead of the view's own steps, so the view was always catching up when the recall ended,
 and its next step threw the recalled sums away. It had been so before, but a recall was never long. Now the view's steps go first, and the sums are kept until the view is live.
+
+## Where the time goes after the switch
+
+Lumen at full load on 32 cores, whose host was busy, with timestamps in the shard and the mirror. One run each, in milliseconds from the first switch, at two gateways:
+
+| | `UPDATE` of 1 million | `COPY` of 10 million |
+| --- | --- | --- |
+| The last of eight switches is applied | 65 | 79 |
+| The store leaders' longest turn within a minute | 187 | 172 |
+| Sent to a mirror after the switch | 867 KB | 769 KB |
+| The one view with a difference of over 4 MB has its subscribers' rows | 331, 389 | 143, 116 |
+| Views are live again: half / 90% / all | 408 / 683 / 695, and 422 / 703 / 786 | 1,500 / 1,800 / 1,987, and 1,355 / 1,577 / 1,837 |
+| A mirror loop's longest turn | 282, 324 | 683, 669 |
+| Worst freshness, and worst read, after the acknowledgement | 1,376 and 814 | 2,629 and 2,065 |
+| Peak heap of a store and a gateway, MB, with garbage | 573 and 1,375 | 1,077 and 1,325 |
+
+We had expected the biggest view to be last. It was among the first, since its step joins two lists. The time went to the other 480 views: each difference was small enough to be added up and routed on the loop, and together they were not.
+
+These runs had a third way, between the two: a difference of up to 4 MB was added up by one task, and then routed as a small step. It was meant for views whose difference is only small changes that cancel. It put still more on the loop, and
+the last views of both runs had taken it or waited behind it. It is gone (the commit "Add up a modest difference in one task").
+
+The next thing to try is to sort anything over 16 KB before the switch, join it as runs, and put off their merge.
+
+A store also hashed each row three times: for its checksum, to fetch its page early, and to add it. It now does so once. The gain was not measured.

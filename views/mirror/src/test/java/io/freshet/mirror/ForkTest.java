@@ -18,11 +18,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Big steps that a shadow prepares, on two shards. They are too big for a mirror to add up. Every dispatcher checks its rows at every frontier. */
+/** Big steps that a shadow prepares, on two shards. Every dispatcher checks its rows at every frontier. */
 class ForkTest {
     private static final Duration FRESH = Duration.ofMillis(200);
 
-    private final StoreCluster cluster = new StoreCluster(1, 2, Map.of("store.step_bytes", 100_000L, "storage.memory_bytes", 16L << 20));
+    private final StoreCluster cluster = new StoreCluster(1, 2, Map.of("store.step_bytes", 100_000L));
     private final List<ViewDef> views = new ArrayList<>();
     private final List<Dispatcher> dispatchers = new ArrayList<>();
     private FakeWorker holder;

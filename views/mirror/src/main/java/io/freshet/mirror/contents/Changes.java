@@ -1,6 +1,5 @@
 package io.freshet.mirror.contents;
 
-import io.freshet.store.rows.RowSum;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.storage.RowCounts;
 import io.freshet.mirror.runs.Run;
@@ -34,11 +33,6 @@ public record Changes(List<RowBatch> batches, List<RowCounts> bags, List<Run> ru
 
     public Changes plus(Changes other) {
         return new Changes(join(batches, other.batches), join(bags, other.bags), join(runs, other.runs));
-    }
-
-    /** Each row once, on the heap. */
-    public List<RowBatch> addedUp() {
-        return RowSum.of(join(loose().toList(), runs.isEmpty() ? List.of() : List.copyOf(sumOfRuns())));
     }
 
     /** The sum of its runs, in batches that are each added up when they are asked for. */

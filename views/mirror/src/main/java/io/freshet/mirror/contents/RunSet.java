@@ -128,8 +128,9 @@ final class RunSet {
         return unsorted.byteSize() == 0 && sorting.isEmpty();
     }
 
-    boolean isModest() {
-        return byteSize() <= memory.sortedBytes();
+    /** Whether the loop can add it all up. */
+    boolean isLight() {
+        return byteSize() <= LIGHT_BYTES;
     }
 
     /** Changes that add up to all its rows. */

@@ -99,14 +99,17 @@ public final class ViewContents {
                 : rows.all().plus(Changes.of(errors.snapshot().toList()));
     }
 
-    /** Whether the loop can add it all up. */
-    public boolean isLight() {
-        return rows.byteSize() <= RunSet.LIGHT_BYTES;
-    }
-
-    /** Whether it is no more than is sorted at a time, so that one task can add it all up. */
-    public boolean isModest() {
-        return rows.isModest();
+    /** Each of its rows and errors once, if they are so few that the loop can add them up. */
+    public @Nullable List<RowBatch> addedUpIfLight() {
+        if (!rows.isLight()) {
+            return null;
+        }
+        Changes all = all();
+        Batches sorted = new Batches();
+        if (!all.runs().isEmpty()) {
+            Run.scan(all.runs(), 0, RowMapView.END, sorted::add);
+        }
+        return RowSum.of(all.plus(Changes.of(sorted.take())).batches());
     }
 
     /** Keeps the indexes that the view has now, so that its reads can use these runs beside its own. */
