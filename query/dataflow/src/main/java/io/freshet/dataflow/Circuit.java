@@ -225,7 +225,7 @@ final class Circuit {
                 new ThresholdOperator(
                         threshold, node.types().get(threshold.column()), RisingBound.of(node), columns, workspace);
             case Op.Clock _ -> clock;
-            case Op.Fixpoint fixpoint -> FixpointOperator.of(fixpoint, workspace);
+            case Op.Fixpoint fixpoint -> FixpointOperator.of(fixpoint, columns, workspace);
             case Op.Feedback feedback -> feedback(feedback.loop());
             case Op.Boundary boundary ->
                 boundary.consolidates() ? new ConsolidateOperator(columns, workspace) : new Relay();

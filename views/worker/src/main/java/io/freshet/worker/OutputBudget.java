@@ -1,4 +1,7 @@
 package io.freshet.worker;
+import java.time.Duration;
+import java.util.LongSummaryStatistics;
+import java.time.temporal.ChronoUnit;
 
 import io.freshet.core.Moment;
 import io.freshet.core.row.RowBatch;
@@ -22,18 +25,27 @@ final class OutputBudget {
     /** About a tenth of a second of a store's time. */
     private static final long MOST_DEBT = 6 << 20;
 
-    /** A step that has given this much beyond its input takes the stores about as long as moments are apart. */
+    /** A view that has given this much in a step, beyond its input, takes the stores about as long as moments are apart. */
     private static final long HEAVY_STEP = 2 << 20;
 
-    private final Map<Long, Long> debts = new HashMap<>();
+    /** Steps with heavy output are spaced so that they give no more than this, but never further than the next. */
+private static final long HEAVY_BYTES_A_MICROSECOND = 16;
+
+private static final long LONGEST_GAP_MICROS = 600_000;
+
+private final Map<Long, Long> debts = new HashMap<>();
+
+/** What each view has given since the last step was computed. */
+private final Map<Long, Long> given = new HashMap<>();
+
 
     /** For each step that has input and is not yet computed, what that allows a view. */
     private final NavigableMap<Long, Long> allowances = new TreeMap<>();
 
     private long allowed;
-    private long given;
+    
     private long tickMicros;
-    private boolean isHeavy;
+    private LongSummaryStatistics heavy = new LongSummaryStatistics();
 
     OutputBudget(Moment start) {
         this.tickMicros = start.tickMicros();
@@ -48,7 +60,7 @@ final class OutputBudget {
     /** Books some output, and says whether its view is now too deep in debt. */
     boolean isExceededBy(RangeOutput.ViewChanges changes) {
         long weight = weightOf(changes.rows()) + weightOf(changes.errors());
-        given += weight;
+        given.merge(changes.view(), weight, Long::sum);
         return debts.merge(changes.view(), weight, Long::sum) - allowed > MOST_DEBT;
     }
 
@@ -58,8 +70,8 @@ final class OutputBudget {
         long allowance = used.values().stream().mapToLong(Long::longValue).sum();
         used.clear();
         allowed -= allowance;
-        isHeavy = given - allowance > HEAVY_STEP;
-        given = 0;
+        heavy = given.values().stream().mapToLong(weight -> weight - allowance).filter(excess -> excess > HEAVY_STEP).summaryStatistics();
+given.clear();
         long repaid = allowance + BYTES_A_MICROSECOND * (step.tickMicros() - tickMicros);
         tickMicros = step.tickMicros();
         debts.replaceAll((_, debt) -> Math.min(debt - repaid, MOST_DEBT));
@@ -68,8 +80,13 @@ final class OutputBudget {
 
     /** Whether the last step gave so much more than it took that the next had better wait for the stores, and take all that has come by then. */
     boolean isHeavy() {
-        return isHeavy;
-    }
+        return heavy.getCount() > 0;
+}
+
+/** How long after the last step began the next may, in a run that publishes so many views. If any of them is light, there is no gap. */
+Duration gapFor(int views) {
+return heavy.getCount() < views ? Duration.ZERO : Duration.of(Math.min(heavy.getSum() / HEAVY_BYTES_A_MICROSECOND, LONGEST_GAP_MICROS), ChronoUnit.MICROS);
+}
 
     private static long weightOf(RowBatch rows) {
         return rows.byteSize() + ROW_BYTES * rows.size();

@@ -61,10 +61,15 @@ final class Recursion {
                         new Resolver().operator("+", round, Exprs.int8(1)))),
                 tooDeep,
                 SqlType.INT8);
-        Node fixpoint = graph.add(
-                new Op.Fixpoint(loop, plan.distinct(), scan.types()),
+        boolean copies = plan.distinct()
+&& wanted == null
+&& (rounds == null || rounds == Plan.Recursive.ALL_ROUNDS)
+&& plan.step().types().stream().allMatch(SqlType::hasUniqueEncoding)
+&& onlyCopies(plan.step());
+Node fixpoint = graph.add(
+new Op.Fixpoint(loop, plan.distinct(), copies ? plan.step().types().size() : 0, scan.types()),
                 arrivals(base, Exprs.int8(0)),
-                arrivals(step, next));
+                arrivals(step, copies ? new Resolver().operator("+", round, Exprs.int8(1)) : next));
         return graph.project(
                 fixpoint, fixpoint.columns().subList(0, plan.types().size()));
     }
@@ -85,7 +90,17 @@ final class Recursion {
                 graph, arrivals, IntStream.range(0, arrivals.width()).boxed().toList());
     }
 
-    /** The same plan over a recursive scan with one more column, which comes after its own. */
+    /** Whether a step computes no value from the rows of the round before. Its tables then bound the distinct rows. */
+private static boolean onlyCopies(Plan part) {
+boolean copies = switch (part) {
+case Plan.Project project -> project.outputs().stream().allMatch(output -> output.children().isEmpty());
+case Plan.Expand _, Plan.Recursive _ -> false;
+default -> true;
+};
+return !isRecursive(part) || (copies && part.inputs().stream().allMatch(Recursion::onlyCopies));
+}
+
+/** The same plan over a recursive scan with one more column, which comes after its own. */
     private static Plan carry(Plan wider, Plan part) {
         return switch (part) {
             case Plan.RecursiveScan _ -> wider;

@@ -92,7 +92,11 @@ public final class TreeKeys {
         return Arrays.compareUnsigned(first.elements(), at, at + length, second.elements(), 0, length);
     }
 
-    public static int readInt(ByteArrayList key, int at) {
+    public static long readLong(ByteArrayList key, int at) {
+return (long) LONGS.get(key.elements(), at) ^ Long.MIN_VALUE;
+}
+
+public static int readInt(ByteArrayList key, int at) {
         return (int) INTS.get(key.elements(), at);
     }
 }

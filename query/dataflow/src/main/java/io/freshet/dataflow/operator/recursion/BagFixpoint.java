@@ -29,7 +29,7 @@ final class BagFixpoint extends FixpointOperator {
     }
 
     @Override
-    void settle(int round, byte[] row, int offset, int length, long count) {
+    void settle(long round, byte[] row, int offset, int length, long count) {
         output.addRow(count).addEncoded(row, offset, length).addWord(round);
     }
 }

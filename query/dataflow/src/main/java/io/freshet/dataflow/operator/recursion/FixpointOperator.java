@@ -1,4 +1,5 @@
 package io.freshet.dataflow.operator.recursion;
+import io.freshet.dataflow.operator.Columns;
 
 import io.freshet.core.Check;
 import io.freshet.dataflow.batch.Chunk;
@@ -20,7 +21,7 @@ import java.util.List;
  * <p>No other operator is called while it is giving a chunk. So that this one is never met half updated, it gives chunks only
  * between two rows of its agenda.
  */
-public abstract sealed class FixpointOperator extends HoldingOperator permits BagFixpoint, SetFixpoint {
+public abstract sealed class FixpointOperator extends HoldingOperator permits BagFixpoint, LooseFixpoint, SetFixpoint {
     /** One that is taken back, and one in its place. */
     private static final int MOST_ROWS_SETTLED = 2;
 
@@ -43,8 +44,11 @@ public abstract sealed class FixpointOperator extends HoldingOperator permits Ba
         this.output = workspace.writer(Layout.whole(width + 1), this::emit);
     }
 
-    public static FixpointOperator of(Op.Fixpoint fixpoint, Workspace workspace) {
-        return fixpoint.distinct() ? new SetFixpoint(fixpoint, workspace) : new BagFixpoint(fixpoint, workspace);
+    public static FixpointOperator of(Op.Fixpoint fixpoint, Columns columns, Workspace workspace) {
+if (fixpoint.copied() > 0 && columns.live().length() <= fixpoint.copied()) {
+return new LooseFixpoint(fixpoint, workspace);
+}
+return fixpoint.distinct() ? new SetFixpoint(fixpoint, workspace) : new BagFixpoint(fixpoint, workspace);
     }
 
     /** Adds an operator of the step that holds changes back, after those that it reads. */
@@ -60,14 +64,13 @@ public abstract sealed class FixpointOperator extends HoldingOperator permits Ba
 
     @Override
     public final void flush() {
-        while (next.seek(TreeKeys.start(task, 0))) {
-            int round = next.prefix();
-            while (TreeKeys.seekFirst(next, round, task)) {
-                long count = next.count();
-                next.copyKey(task);
-                agenda.add(task, -count);
+        while (findTask(0)) {
+long round = TreeKeys.readLong(task, 0);
+while (findTask(round) && TreeKeys.readLong(task, 0) == round) {
+long count = next.count();
+agenda.add(task, -count);
                 settling = true;
-                settle(round, task.elements(), Integer.BYTES, task.size() - Integer.BYTES, count);
+                settle(round, task.elements(), Long.BYTES, task.size() - Long.BYTES, count);
                 settling = false;
                 output.makeRoom(MOST_ROWS_SETTLED);
             }
@@ -76,9 +79,22 @@ public abstract sealed class FixpointOperator extends HoldingOperator permits Ba
         }
     }
 
-    /** Adds to a row's count in a round's agenda. */
-    final void schedule(int round, byte[] row, int offset, int length, long count) {
-        TreeKeys.start(scheduled, round).addElements(Integer.BYTES, row, offset, length);
+    /** Reads the first task of this round or a later one, if there is any. */
+private boolean findTask(long round) {
+task.clear();
+TreeKeys.appendLong(task, round);
+boolean found = next.seek(task);
+if (found) {
+next.copyKey(task);
+}
+return found;
+}
+
+/** Adds to a row's count in a round's agenda. */
+final void schedule(long round, byte[] row, int offset, int length, long count) {
+        scheduled.clear();
+TreeKeys.appendLong(scheduled, round);
+scheduled.addElements(Long.BYTES, row, offset, length);
         agenda.add(scheduled, count);
     }
 
@@ -89,5 +105,5 @@ public abstract sealed class FixpointOperator extends HoldingOperator permits Ba
      * Deals with a scheduled row, once all changes to this round and those before have arrived. It may add {@link
      * #MOST_ROWS_SETTLED} rows to the output.
      */
-    abstract void settle(int round, byte[] row, int offset, int length, long count);
+    abstract void settle(long round, byte[] row, int offset, int length, long count);
 }

@@ -68,7 +68,7 @@ final class SetFixpoint extends FixpointOperator {
     }
 
     @Override
-    void settle(int round, byte[] row, int offset, int length, long count) {
+    void settle(long round, byte[] row, int offset, int length, long count) {
         facts.makeRoom();
         int fact = facts.find(row, offset, length, (int) Hashing.hash(row, offset, length));
         if (fact == NONE) {
