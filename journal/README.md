@@ -99,6 +99,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [Searching instead of scanning](searching-instead-of-scanning.md)
 - [A join that explodes in a group that it shares](exploding-joins.md)
 - [A costly view falls behind alone](carried-views.md)
+- [Queries that cost far more than they change](cliffs.md)
 - [Filling TPC-H's views](fills-of-tpch.md)
 - [Indexes that wait in files until they are busy](indexes-set-aside.md)
 

@@ -28,6 +28,19 @@ nobody remembers the eviction. Now the group is logged at once, and only its ord
 
 Output is weighed in range 0 and not in the slices. A slice would have to guess the whole from its part, which is 16 times too much for one hot key.
 
+## What it gained
+
+On 6 quiet cores at `2d76a6f0`, one run each, with exact answers. The figures before are from a shared machine.
+
+| worst freshness | neighbours before | after | another source's view | the view itself, before | after |
+| --- | --- | --- | --- | --- | --- |
+| The rename that sets the view apart | 4 to 6.5 s | 0.47 s | 0.42 s | 4.6 to 8.5 s | 7.3 s |
+| A second rename | the same | 0.27 s | 0.26 s | the same | 5.0 s |
+| A `jsonb_agg` of 100,000, first 20 s | 7 to 14 s | 0.75 s | 0.72 s | 10 to 15 s | 10.5 s |
+
+The neighbours now wait about as long as a view of another source does, which shares only the cores, the stores and the gateways. So what is left of their delay is not the group's. The aim of 0.3 s was missed in two of the three.
+The renamed view gained nothing: its stores still take 14 to 16 CPU seconds and its gateways 7, of the 60 that six cores have in ten seconds. [The list](cliffs.md#long-lists) had another cause.
+
 ## Groups by tables
 
 Views are linked by common tables, and each linked set of over 200,000 rows gets a group. The rest share one, since their fill is short. The size also has to be a 32nd of the sources' rows, so

@@ -59,7 +59,9 @@ final class DeephavenEngine implements Engine {
     DeephavenEngine(View view, String plan) {
         this.view = view;
         this.plan = plan;
-        File classes = new File(System.getProperty("java.io.tmpdir"), "formulas" + ProcessHandle.current().pid());
+        File classes = new File(
+                System.getProperty("java.io.tmpdir"),
+                "formulas" + ProcessHandle.current().pid());
         ExecutionContext.newBuilder()
                 .markSystemic()
                 .newQueryLibrary()
@@ -76,29 +78,35 @@ final class DeephavenEngine implements Engine {
         boolean first = plan.equals("a");
         return switch (view) {
             case FILTER -> items.where("quantity > 40").view("id", "ord", "total = price * quantity");
-            case JOIN2 -> withCustomer(orders, items, first)
-                    .aggBy(AggSum("total = price"), "customer")
-                    .where("!isNull(customer)");
-            case JOIN3 -> (first
-                            ? withCustomer(orders, items, true).aggBy(AggSum("price"), "customer")
-                            : withCustomer(orders, items, false))
-                    .naturalJoin(customers, "customer = id", "region")
-                    .aggBy(AggSum("total = price"), "region")
-                    .where("!isNull(region)");
-            case TOPK -> first
-                    ? items.view("product", "id", "price")
-                            .partitionBy("product")
-                            .transform(each -> each.sortDescending("price", "id").head(3))
-                            .merge()
-                    : items.view("product", "id", "price")
-                            .sortDescending("price", "id")
-                            .headBy(3, "product");
-            case DISTINCT -> first
-                    ? items.selectDistinct("product", "ord").countBy("total", "product")
-                    : items.aggBy(AggCountDistinct("total = ord"), "product");
-            case LATEST -> first
-                    ? items.aggBy(AggSortedLast("seen", "id", "price"), "ord")
-                    : items.sort("seen").lastBy("ord").view("ord", "id", "price");
+            case JOIN2 ->
+                withCustomer(orders, items, first)
+                        .aggBy(AggSum("total = price"), "customer")
+                        .where("!isNull(customer)");
+            case JOIN3 ->
+                (first
+                                ? withCustomer(orders, items, true).aggBy(AggSum("price"), "customer")
+                                : withCustomer(orders, items, false))
+                        .naturalJoin(customers, "customer = id", "region")
+                        .aggBy(AggSum("total = price"), "region")
+                        .where("!isNull(region)");
+            case TOPK ->
+                first
+                        ? items.view("product", "id", "price")
+                                .partitionBy("product")
+                                .transform(each ->
+                                        each.sortDescending("price", "id").head(3))
+                                .merge()
+                        : items.view("product", "id", "price")
+                                .sortDescending("price", "id")
+                                .headBy(3, "product");
+            case DISTINCT ->
+                first
+                        ? items.selectDistinct("product", "ord").countBy("total", "product")
+                        : items.aggBy(AggCountDistinct("total = ord"), "product");
+            case LATEST ->
+                first
+                        ? items.aggBy(AggSortedLast("seen", "id", "price"), "ord")
+                        : items.sort("seen").lastBy("ord").view("ord", "id", "price");
         };
     }
 
@@ -162,7 +170,8 @@ final class DeephavenEngine implements Engine {
                 Arrays.fill(hashes, 0, size, 0);
                 for (ColumnSource<?> column : result.getColumnSources()) {
                     try (ChunkSource.GetContext context = column.makeGetContext(size)) {
-                        Chunk<?> values = sign < 0 ? column.getPrevChunk(context, piece) : column.getChunk(context, piece);
+                        Chunk<?> values =
+                                sign < 0 ? column.getPrevChunk(context, piece) : column.getChunk(context, piece);
                         boolean isText = column.getType() == String.class;
                         for (int i = 0; i < size; i++) {
                             long value = isText
@@ -217,7 +226,9 @@ final class DeephavenEngine implements Engine {
             RowSetBuilderSequential modified = RowSetFactory.builderSequential();
             int changedColumns = 0;
             if (!changes.isEmpty()) {
-                Arrays.stream(columns).forEach(column -> column.ensureCapacity(changes.getLast().id() + 1));
+                Arrays.stream(columns)
+                        .forEach(column ->
+                                column.ensureCapacity(changes.getLast().id() + 1));
             }
             for (Shop.Change change : changes) {
                 (change.before() == null ? added : change.after() == null ? removed : modified).appendKey(change.id());

@@ -36,7 +36,9 @@ public final class Duck {
                 }
                 System.out.printf(
                         "engine=duckdb view=%s step=%d warm_fill_ns=%.0f rows=%s%n",
-                        view.name().toLowerCase(), stepSize, (double) best / Race.rowsRead(view, shop),
+                        view.name().toLowerCase(),
+                        stepSize,
+                        (double) best / Race.rowsRead(view, shop),
                         tally(sql.executeQuery("FROM answer")));
             }
         }
@@ -66,7 +68,8 @@ public final class Duck {
         while (rows.next()) {
             long hash = 0;
             for (int column = 1; column <= width; column++) {
-                hash = Tally.mix(hash, rows.getObject(column) instanceof String text ? text.hashCode() : rows.getLong(column));
+                hash = Tally.mix(
+                        hash, rows.getObject(column) instanceof String text ? text.hashCode() : rows.getLong(column));
             }
             tally.add(hash, 1);
         }

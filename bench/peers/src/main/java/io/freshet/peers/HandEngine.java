@@ -25,7 +25,9 @@ final class HandEngine implements Engine {
     @Override
     public Runnable fill(Shop shop) {
         return step(shop.tables.stream()
-                .map(table -> table.rows.stream().map(row -> new Shop.Change(null, row)).toList())
+                .map(table -> table.rows.stream()
+                        .map(row -> new Shop.Change(null, row))
+                        .toList())
                 .toList());
     }
 
@@ -69,7 +71,9 @@ final class HandEngine implements Engine {
     private void filter(long[][] items) {
         for (int i = 0; i < items[0].length; i++) {
             if (items[3][i] > 40) {
-                tally.add(Tally.mix(Tally.mix(Tally.mix(0, items[0][i]), items[1][i]), items[4][i] * items[3][i]), items[6][i]);
+                tally.add(
+                        Tally.mix(Tally.mix(Tally.mix(0, items[0][i]), items[1][i]), items[4][i] * items[3][i]),
+                        items[6][i]);
             }
         }
     }

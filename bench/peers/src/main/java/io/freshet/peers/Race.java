@@ -40,9 +40,18 @@ public final class Race {
         System.out.printf(
                 "engine=%s view=%s step=%d ns=%.0f thread_ns=%.0f table_ns=%.0f worst_ms=%.0f heap_bytes_a_row=%.1f"
                         + " cold_fill_ns=%.0f warm_fill_ns=%.0f rows=%s %s%n",
-                args[0], args[1], stepSize, timed.process, timed.thread, timed.table, timed.worstMillis,
-                (double) heap / rowsAtEnd, (double) coldFill / rows, (double) warmFill / rows,
-                engine.tally(), engine.notes());
+                args[0],
+                args[1],
+                stepSize,
+                timed.process,
+                timed.thread,
+                timed.table,
+                timed.worstMillis,
+                (double) heap / rowsAtEnd,
+                (double) coldFill / rows,
+                (double) warmFill / rows,
+                engine.tally(),
+                engine.notes());
         System.exit(0);
     }
 

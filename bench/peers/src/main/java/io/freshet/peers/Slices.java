@@ -1,6 +1,5 @@
 package io.freshet.peers;
 
-import io.freshet.core.Hashing;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowReader;
 import io.freshet.core.storage.ScratchFile;
@@ -8,7 +7,6 @@ import io.freshet.core.storage.ScratchFiles;
 import io.freshet.dataflow.Dataflow;
 import io.freshet.dataflow.Limits;
 import io.freshet.dataflow.RangeDataflow;
-import io.freshet.dataflow.Usage;
 import io.freshet.dataflow.ViewDelta;
 import io.freshet.dataflow.state.Overflow;
 import io.freshet.plan.Catalog;
@@ -112,11 +110,11 @@ final class Slices implements ScratchFiles {
         }
         for (RowBatch.Cursor row = delta.rows().cursor(); row.next(); ) {
             long hash = 0;
-            
-                reader.wrap(row);
-                for (int column = 0; column < reader.columns(); column++) {
-                    hash = Tally.mix(hash, isText.test(column) ? reader.text(column).hashCode() : reader.word(column));
-}
+
+            reader.wrap(row);
+            for (int column = 0; column < reader.columns(); column++) {
+                hash = Tally.mix(hash, isText.test(column) ? reader.text(column).hashCode() : reader.word(column));
+            }
             tally.add(hash, row.diff());
         }
     }
@@ -128,8 +126,6 @@ final class Slices implements ScratchFiles {
     long diskBytes() {
         return slices.stream().mapToLong(RangeDataflow::diskBytes).sum();
     }
-
-    
 
     @Override
     public ScratchFile newFile() {

@@ -333,27 +333,29 @@ class ScaleTest {
     }
 
     @Test
-void movingHalfOfATreeDeeperAndBackVisitsOnlyItsTop() {
-ViewDef view = schema.view("v", """
+    void movingHalfOfATreeDeeperAndBackVisitsOnlyItsTop() {
+        ViewDef view = schema.view("v", """
         WITH RECURSIVE seen (id) AS (SELECT id FROM s.big WHERE id = 1 UNION SELECT b.id FROM s.big b JOIN seen ON b.k = seen.id)
         SELECT count(*) FROM seen""");
-Ranges ranges = start(view, 2, Long.MAX_VALUE);
-ranges.feed(big, rows(ROWS, id -> id / 2));
-ranges.completeStep(contents);
+        Ranges ranges = start(view, 2, Long.MAX_VALUE);
+        ranges.feed(big, rows(ROWS, id -> id / 2));
+        ranges.completeStep(contents);
 
-int parent = 1;
-for (int next : new int[] {3, 1, 7, 3, 1}) {
-chunks = 0;
-ranges.feed(big, row(-1, 2, parent, 2).addAll(row(1, 2, next, 2).build()).build());
-ranges.completeStep(contents);
-parent = next;
-assertThat(contents.lines(view)).containsExactly(Integer.toString(ROWS - 1));
-assertThat(chunks).isLessThan(FEW_CHUNKS);
-}
-}
+        int parent = 1;
+        for (int next : new int[] {3, 1, 7, 3, 1}) {
+            chunks = 0;
+            ranges.feed(
+                    big,
+                    row(-1, 2, parent, 2).addAll(row(1, 2, next, 2).build()).build());
+            ranges.completeStep(contents);
+            parent = next;
+            assertThat(contents.lines(view)).containsExactly(Integer.toString(ROWS - 1));
+            assertThat(chunks).isLessThan(FEW_CHUNKS);
+        }
+    }
 
-@Test
-void endlessRecursionFailsUntilItsCycleIsBroken() {
+    @Test
+    void endlessRecursionFailsUntilItsCycleIsBroken() {
         ViewDef view = schema.view(
                 "v",
                 "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT k FROM r JOIN s.big ON id = n) SELECT * FROM r");

@@ -1,12 +1,12 @@
 package io.freshet.worker;
-import java.time.Duration;
-import java.util.LongSummaryStatistics;
-import java.time.temporal.ChronoUnit;
 
 import io.freshet.core.Moment;
 import io.freshet.core.row.RowBatch;
 import io.freshet.store.publish.RangeOutput;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -29,21 +29,20 @@ final class OutputBudget {
     private static final long HEAVY_STEP = 2 << 20;
 
     /** Steps with heavy output are spaced so that they give no more than this, but never further than the next. */
-private static final long HEAVY_BYTES_A_MICROSECOND = 16;
+    private static final long HEAVY_BYTES_A_MICROSECOND = 16;
 
-private static final long LONGEST_GAP_MICROS = 600_000;
+    private static final long LONGEST_GAP_MICROS = 600_000;
 
-private final Map<Long, Long> debts = new HashMap<>();
+    private final Map<Long, Long> debts = new HashMap<>();
 
-/** What each view has given since the last step was computed. */
-private final Map<Long, Long> given = new HashMap<>();
-
+    /** What each view has given since the last step was computed. */
+    private final Map<Long, Long> given = new HashMap<>();
 
     /** For each step that has input and is not yet computed, what that allows a view. */
     private final NavigableMap<Long, Long> allowances = new TreeMap<>();
 
     private long allowed;
-    
+
     private long tickMicros;
     private LongSummaryStatistics heavy = new LongSummaryStatistics();
 
@@ -70,8 +69,11 @@ private final Map<Long, Long> given = new HashMap<>();
         long allowance = used.values().stream().mapToLong(Long::longValue).sum();
         used.clear();
         allowed -= allowance;
-        heavy = given.values().stream().mapToLong(weight -> weight - allowance).filter(excess -> excess > HEAVY_STEP).summaryStatistics();
-given.clear();
+        heavy = given.values().stream()
+                .mapToLong(weight -> weight - allowance)
+                .filter(excess -> excess > HEAVY_STEP)
+                .summaryStatistics();
+        given.clear();
         long repaid = allowance + BYTES_A_MICROSECOND * (step.tickMicros() - tickMicros);
         tickMicros = step.tickMicros();
         debts.replaceAll((_, debt) -> Math.min(debt - repaid, MOST_DEBT));
@@ -81,12 +83,15 @@ given.clear();
     /** Whether the last step gave so much more than it took that the next had better wait for the stores, and take all that has come by then. */
     boolean isHeavy() {
         return heavy.getCount() > 0;
-}
+    }
 
-/** How long after the last step began the next may, in a run that publishes so many views. If any of them is light, there is no gap. */
-Duration gapFor(int views) {
-return heavy.getCount() < views ? Duration.ZERO : Duration.of(Math.min(heavy.getSum() / HEAVY_BYTES_A_MICROSECOND, LONGEST_GAP_MICROS), ChronoUnit.MICROS);
-}
+    /** How long after the last step began the next may, in a run that publishes so many views. If any of them is light, there is no gap. */
+    Duration gapFor(int views) {
+        return heavy.getCount() < views
+                ? Duration.ZERO
+                : Duration.of(
+                        Math.min(heavy.getSum() / HEAVY_BYTES_A_MICROSECOND, LONGEST_GAP_MICROS), ChronoUnit.MICROS);
+    }
 
     private static long weightOf(RowBatch rows) {
         return rows.byteSize() + ROW_BYTES * rows.size();

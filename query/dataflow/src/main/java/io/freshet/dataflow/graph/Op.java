@@ -97,11 +97,11 @@ public sealed interface Op {
     /**
      * A recursion's result, from the rows of its base and its step. Rows end with the round that derives them. For UNION,
      * those that come in go on with the canonical form of each column.
-*
-* @param copied for a UNION that only copies values, so that it must end and has no limit on its rounds, how many columns tell its rows
- *     apart. Otherwise 0.
-*/
-record Fixpoint(int loop, boolean distinct, int copied, List<SqlType> types) implements Op {}
+     *
+     * @param copied for a UNION that only copies values, so that it must end and has no limit on its rounds, how many columns tell its rows
+     *     apart. Otherwise 0.
+     */
+    record Fixpoint(int loop, boolean distinct, int copied, List<SqlType> types) implements Op {}
 
     /** The result of the same loop's {@link Fixpoint}, for its step to read. It keeps the graph free of cycles. */
     record Feedback(int loop, List<SqlType> types) implements Op {}

@@ -62,12 +62,13 @@ final class Recursion {
                 tooDeep,
                 SqlType.INT8);
         boolean copies = plan.distinct()
-&& wanted == null
-&& (rounds == null || rounds == Plan.Recursive.ALL_ROUNDS)
-&& plan.step().types().stream().allMatch(SqlType::hasUniqueEncoding)
-&& onlyCopies(plan.step());
-Node fixpoint = graph.add(
-new Op.Fixpoint(loop, plan.distinct(), copies ? plan.step().types().size() : 0, scan.types()),
+                && wanted == null
+                && (rounds == null || rounds == Plan.Recursive.ALL_ROUNDS)
+                && plan.step().types().stream().allMatch(SqlType::hasUniqueEncoding)
+                && onlyCopies(plan.step());
+        Node fixpoint = graph.add(
+                new Op.Fixpoint(
+                        loop, plan.distinct(), copies ? plan.step().types().size() : 0, scan.types()),
                 arrivals(base, Exprs.int8(0)),
                 arrivals(step, copies ? new Resolver().operator("+", round, Exprs.int8(1)) : next));
         return graph.project(
@@ -91,16 +92,17 @@ new Op.Fixpoint(loop, plan.distinct(), copies ? plan.step().types().size() : 0, 
     }
 
     /** Whether a step computes no value from the rows of the round before. Its tables then bound the distinct rows. */
-private static boolean onlyCopies(Plan part) {
-boolean copies = switch (part) {
-case Plan.Project project -> project.outputs().stream().allMatch(output -> output.children().isEmpty());
-case Plan.Expand _, Plan.Recursive _ -> false;
-default -> true;
-};
-return !isRecursive(part) || (copies && part.inputs().stream().allMatch(Recursion::onlyCopies));
-}
+    private static boolean onlyCopies(Plan part) {
+        boolean copies = switch (part) {
+            case Plan.Project project ->
+                project.outputs().stream().allMatch(output -> output.children().isEmpty());
+            case Plan.Expand _, Plan.Recursive _ -> false;
+            default -> true;
+        };
+        return !isRecursive(part) || (copies && part.inputs().stream().allMatch(Recursion::onlyCopies));
+    }
 
-/** The same plan over a recursive scan with one more column, which comes after its own. */
+    /** The same plan over a recursive scan with one more column, which comes after its own. */
     private static Plan carry(Plan wider, Plan part) {
         return switch (part) {
             case Plan.RecursiveScan _ -> wider;

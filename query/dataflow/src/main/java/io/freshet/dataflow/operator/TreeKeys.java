@@ -93,10 +93,10 @@ public final class TreeKeys {
     }
 
     public static long readLong(ByteArrayList key, int at) {
-return (long) LONGS.get(key.elements(), at) ^ Long.MIN_VALUE;
-}
+        return (long) LONGS.get(key.elements(), at) ^ Long.MIN_VALUE;
+    }
 
-public static int readInt(ByteArrayList key, int at) {
+    public static int readInt(ByteArrayList key, int at) {
         return (int) INTS.get(key.elements(), at);
     }
 }

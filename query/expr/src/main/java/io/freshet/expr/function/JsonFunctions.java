@@ -28,7 +28,9 @@ final class JsonFunctions {
 
     static void define(Library library) {
         library.strict("to_json(any) json", a -> Datum.of(toJson(a, 0)));
-        library.strict("to_jsonb(any) jsonb", a -> hasNormalElements(a) ? AggregateParts.jsonList(a, ", ", "") : normalised(toJson(a, 0)));
+        library.strict(
+                "to_jsonb(any) jsonb",
+                a -> hasNormalElements(a) ? AggregateParts.jsonList(a, ", ", "") : normalised(toJson(a, 0)));
         for (String parameters : List.of("()", "(any...)")) {
             library.takingNulls("json_build_array" + parameters + " json", a -> Datum.of(buildArray(a)));
             library.takingNulls(
@@ -77,15 +79,17 @@ final class JsonFunctions {
     }
 
     /** Whether the argument is an array whose elements are written as {@code jsonb} keeps them. A long {@code jsonb_agg} then needs no parsing. */
-private static boolean hasNormalElements(Arguments a) {
-return a.type(0).kind() == TypeKind.ARRAY && switch (a.type(0).elementType().kind()) {
-case BOOLEAN, INT2, INT4, INT8, NUMERIC, TEXT, VARCHAR, UUID, DATE, TIMESTAMP, TIMESTAMPTZ -> true;
-case JSONB -> a.elements(0).stream().allMatch(element -> element.isNull() || Jsonb.canBeNested(element));
-default -> false;
-};
-}
+    private static boolean hasNormalElements(Arguments a) {
+        return a.type(0).kind() == TypeKind.ARRAY
+                && switch (a.type(0).elementType().kind()) {
+                    case BOOLEAN, INT2, INT4, INT8, NUMERIC, TEXT, VARCHAR, UUID, DATE, TIMESTAMP, TIMESTAMPTZ -> true;
+                    case JSONB ->
+                        a.elements(0).stream().allMatch(element -> element.isNull() || Jsonb.canBeNested(element));
+                    default -> false;
+                };
+    }
 
-private static Datum normalised(String json) {
+    private static Datum normalised(String json) {
         return Jsonb.toDatum(Jsonb.read(json));
     }
 

@@ -68,15 +68,15 @@ public final class Jsonb {
     }
 
     /** Whether the value is sure to be within the limit on depth when it is put in an array. */
-public static boolean canBeNested(Datum value) {
-int brackets = 0;
-for (byte each : value.bytes()) {
-brackets += each == '[' || each == '{' ? 1 : 0;
-}
-return brackets < MAX_DEPTH;
-}
+    public static boolean canBeNested(Datum value) {
+        int brackets = 0;
+        for (byte each : value.bytes()) {
+            brackets += each == '[' || each == '{' ? 1 : 0;
+        }
+        return brackets < MAX_DEPTH;
+    }
 
-public static JsonParser parser(String text) throws IOException {
+    public static JsonParser parser(String text) throws IOException {
         return READER.createParser(text.toCharArray());
     }
 

@@ -1,11 +1,11 @@
 package io.freshet.dataflow.operator.recursion;
-import io.freshet.dataflow.operator.Columns;
 
 import io.freshet.core.Check;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.ChunkWriter;
 import io.freshet.dataflow.batch.Layout;
 import io.freshet.dataflow.graph.Op;
+import io.freshet.dataflow.operator.Columns;
 import io.freshet.dataflow.operator.HoldingOperator;
 import io.freshet.dataflow.operator.TreeKeys;
 import io.freshet.dataflow.operator.Workspace;
@@ -45,10 +45,10 @@ public abstract sealed class FixpointOperator extends HoldingOperator permits Ba
     }
 
     public static FixpointOperator of(Op.Fixpoint fixpoint, Columns columns, Workspace workspace) {
-if (fixpoint.copied() > 0 && columns.live().length() <= fixpoint.copied()) {
-return new LooseFixpoint(fixpoint, workspace);
-}
-return fixpoint.distinct() ? new SetFixpoint(fixpoint, workspace) : new BagFixpoint(fixpoint, workspace);
+        if (fixpoint.copied() > 0 && columns.live().length() <= fixpoint.copied()) {
+            return new LooseFixpoint(fixpoint, workspace);
+        }
+        return fixpoint.distinct() ? new SetFixpoint(fixpoint, workspace) : new BagFixpoint(fixpoint, workspace);
     }
 
     /** Adds an operator of the step that holds changes back, after those that it reads. */
@@ -65,10 +65,10 @@ return fixpoint.distinct() ? new SetFixpoint(fixpoint, workspace) : new BagFixpo
     @Override
     public final void flush() {
         while (findTask(0)) {
-long round = TreeKeys.readLong(task, 0);
-while (findTask(round) && TreeKeys.readLong(task, 0) == round) {
-long count = next.count();
-agenda.add(task, -count);
+            long round = TreeKeys.readLong(task, 0);
+            while (findTask(round) && TreeKeys.readLong(task, 0) == round) {
+                long count = next.count();
+                agenda.add(task, -count);
                 settling = true;
                 settle(round, task.elements(), Long.BYTES, task.size() - Long.BYTES, count);
                 settling = false;
@@ -80,21 +80,21 @@ agenda.add(task, -count);
     }
 
     /** Reads the first task of this round or a later one, if there is any. */
-private boolean findTask(long round) {
-task.clear();
-TreeKeys.appendLong(task, round);
-boolean found = next.seek(task);
-if (found) {
-next.copyKey(task);
-}
-return found;
-}
+    private boolean findTask(long round) {
+        task.clear();
+        TreeKeys.appendLong(task, round);
+        boolean found = next.seek(task);
+        if (found) {
+            next.copyKey(task);
+        }
+        return found;
+    }
 
-/** Adds to a row's count in a round's agenda. */
-final void schedule(long round, byte[] row, int offset, int length, long count) {
+    /** Adds to a row's count in a round's agenda. */
+    final void schedule(long round, byte[] row, int offset, int length, long count) {
         scheduled.clear();
-TreeKeys.appendLong(scheduled, round);
-scheduled.addElements(Long.BYTES, row, offset, length);
+        TreeKeys.appendLong(scheduled, round);
+        scheduled.addElements(Long.BYTES, row, offset, length);
         agenda.add(scheduled, count);
     }
 

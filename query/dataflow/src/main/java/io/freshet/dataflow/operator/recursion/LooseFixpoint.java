@@ -1,19 +1,20 @@
 package io.freshet.dataflow.operator.recursion;
-import io.freshet.dataflow.state.StateStore;
+
+import io.freshet.core.Hashing;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.PackedRows;
-import io.freshet.dataflow.operator.Workspace;
+import io.freshet.dataflow.batch.Packing;
 import io.freshet.dataflow.batch.Scratch;
 import io.freshet.dataflow.batch.Sizes;
-import io.freshet.dataflow.batch.Packing;
-import java.util.stream.IntStream;
-import io.freshet.dataflow.operator.TreeKeys;
 import io.freshet.dataflow.graph.Op;
-import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import io.freshet.dataflow.operator.TreeKeys;
+import io.freshet.dataflow.operator.Workspace;
 import io.freshet.dataflow.state.KeyedTable;
-import io.freshet.core.row.RowBuilder;
 import io.freshet.dataflow.state.SortedBag;
-import io.freshet.core.Hashing;
-import io.freshet.dataflow.batch.Chunk;
+import io.freshet.dataflow.state.StateStore;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import java.util.stream.IntStream;
 
 /**
  * UNION, where nothing depends on the round in which a row is found. Rounds are then only an order that keeps a row from resting on itself: it
@@ -97,15 +98,15 @@ final class LooseFixpoint extends FixpointOperator {
     }
 
     /** Nothing reads where a row stems from. */
-private void write(byte[] row, int offset, int length, long rank, long diff) {
-RowBuilder out = output.addRow(diff).addEncoded(row, offset, length);
-for (int column = packing.keyColumns(); column < width; column++) {
-out.addNull();
-}
-out.addWord(rank);
-}
+    private void write(byte[] row, int offset, int length, long rank, long diff) {
+        RowBuilder out = output.addRow(diff).addEncoded(row, offset, length);
+        for (int column = packing.keyColumns(); column < width; column++) {
+            out.addNull();
+        }
+        out.addWord(rank);
+    }
 
-private long firstDerivationOf(int fact) {
+    private long firstDerivationOf(int fact) {
         if (!TreeKeys.seekFirst(cursor, facts.id(fact), key)) {
             return LAST_ROUND;
         }
