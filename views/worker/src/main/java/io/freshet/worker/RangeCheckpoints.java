@@ -8,6 +8,7 @@ import io.freshet.core.Hashing;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
 import io.freshet.core.codec.Codec;
+import io.freshet.dataflow.RangeDataflow;
 import io.freshet.plan.Plan;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
@@ -17,6 +18,7 @@ import io.freshet.store.rows.RowDigest;
 import io.freshet.worker.checkpoint.Checkpoints;
 import io.freshet.worker.checkpoint.Lender;
 import io.freshet.worker.checkpoint.Manifest;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +26,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -81,17 +84,37 @@ final class RangeCheckpoints {
             done.run();
             return;
         }
-        slices.forEach(
-                (dataflow, slice) -> {
-                    try {
-                        memory.hold(slice, saved.heapBytes() / run.slices());
-                        checkpoints.read(saved, slice, dataflow);
-                    } catch (RuntimeException e) {
-                        throw new Unusable(String.valueOf(e.getMessage()));
-                    }
-                },
-                Pool.Priority.BULK,
-                done);
+        if (run.prepares() == null) {
+            slices.forEach((dataflow, slice) -> read(saved, slice, dataflow, memory), Pool.Priority.BULK, done);
+        } else {
+            loadGently(saved, 0, slices, memory, done);
+        }
+    }
+
+    /**
+     * All that is loaded outlives a collection, and the pauses stop the worker's holders too. So a shadow loads one slice at a time, and
+     * then leaves them half as long to catch up.
+     */
+    private void loadGently(Manifest saved, int next, Slices slices, RangeMemory memory, Runnable done) {
+        long began = env.nanoTime();
+        ObjIntConsumer<RangeDataflow> work = (dataflow, slice) -> {
+            if (slice == next) {
+                read(saved, slice, dataflow, memory);
+            }
+        };
+        Runnable rest = () -> env.schedule(
+                Duration.ofNanos((env.nanoTime() - began) / 2),
+                () -> loadGently(saved, next + 1, slices, memory, done));
+        slices.forEach(work, Pool.Priority.BULK, next + 1 == run.slices() ? done : rest);
+    }
+
+    private void read(Manifest saved, int slice, RangeDataflow dataflow, RangeMemory memory) {
+        try {
+            memory.hold(slice, saved.heapBytes() / run.slices());
+            checkpoints.read(saved, slice, dataflow);
+        } catch (RuntimeException e) {
+            throw new Unusable(String.valueOf(e.getMessage()));
+        }
     }
 
     /** Deletes the checkpoint that a shadow has loaded, if its group would not have taken one otherwise. */

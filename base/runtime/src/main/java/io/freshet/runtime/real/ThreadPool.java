@@ -20,6 +20,11 @@ final class ThreadPool implements Pool {
     static final int BULK_NICENESS = 7;
 
     private static final int SPARE_NICENESS = 12;
+
+    /** Niceness ranks threads only within a process, so work that nobody waits for must leave cores to the machine's other nodes. */
+    private static final int CORES_A_SPARE_THREAD = 5;
+
+    private static final int LEAST_SPARE_THREADS = 4;
     private static final long IDLE_SECONDS = 60;
 
     /** A thread inherits the niceness of the one that starts it, and can't lower it. So this one starts them all. */
@@ -47,8 +52,9 @@ final class ThreadPool implements Pool {
                 TimeUnit.SECONDS,
                 new SynchronousQueue<>(),
                 Niceness.threads(node + "/prompt-", 0));
-        this.bulk = bounded(Niceness.threads(node + "/bulk-", BULK_NICENESS));
-        this.spare = bounded(Niceness.threads(node + "/spare-", SPARE_NICENESS));
+        this.bulk = bounded(threads, Niceness.threads(node + "/bulk-", BULK_NICENESS));
+        int spareThreads = Math.max(Math.min(threads, LEAST_SPARE_THREADS), threads / CORES_A_SPARE_THREAD);
+        this.spare = bounded(spareThreads, Niceness.threads(node + "/spare-", SPARE_NICENESS));
     }
 
     @Override
@@ -69,7 +75,7 @@ final class ThreadPool implements Pool {
             case SPARE -> spare;
         };
         Runnable guarded = () -> guard.execute(task);
-        boolean isTaken = (priority == Priority.PROMPT || chosen.getPoolSize() == threads)
+        boolean isTaken = (priority == Priority.PROMPT || chosen.getPoolSize() == chosen.getCorePoolSize())
                 && chosen.getQueue().offer(guarded);
         if (!isTaken) {
             STARTER.execute(() -> chosen.execute(guarded));
@@ -84,7 +90,7 @@ final class ThreadPool implements Pool {
         }
     }
 
-    private ThreadPoolExecutor bounded(ThreadFactory factory) {
+    private static ThreadPoolExecutor bounded(int threads, ThreadFactory factory) {
         return new ThreadPoolExecutor(threads, threads, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory);
     }
 }
