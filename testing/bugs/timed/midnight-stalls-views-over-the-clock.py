@@ -13,7 +13,9 @@ ROWS = scaled(2_200_000)
 lab = Lab(own_seconds=1)
 midnight = int(time.time() + 20 + ROWS / 60_000)
 lab.run("CREATE TABLE app.shops (id int PRIMARY KEY, city int NOT NULL)")
-lab.run("CREATE TABLE app.offers (id bigint PRIMARY KEY, shop int NOT NULL, cents int NOT NULL, ends timestamptz NOT NULL)")
+lab.run(
+    "CREATE TABLE app.offers (id bigint PRIMARY KEY, shop int NOT NULL, cents int NOT NULL, ends timestamptz NOT NULL)"
+)
 lab.load("app.shops", "i, i % 300", 50_000)
 ends = f"to_timestamp({midnight} + CASE WHEN i % 50 = 0 THEN 86400 WHEN i % 11 = 0 THEN -5 ELSE 0 END)"
 lab.load("app.offers", f"i, 1 + i * 7919 % (1 + i % 49999), i * 613 % 9000, {ends}", ROWS)
