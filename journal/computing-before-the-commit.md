@@ -59,3 +59,23 @@ The machine that we got had 3 to 12 of its 32 cores withheld by its host, so its
 - **Loading the checkpoints stops the workers.** Each takes in 0.7 GB in a second, all of which survives. One worker's collector paused it for 1.3 s of 2.1, up to 422 ms at a time, and that was the run's worst freshness.
 - **Niceness ranks threads only inside one node.** While shadows computed, 13 of the workers' threads and 9 of the gateways' waited for a core. With 5 such threads a worker in place of 32, the `COPY` took 28 s, the `UPDATE` 45 s in place of 86, and
   its worst freshness 0.9 s in place of 2.1. The host withheld less during that `UPDATE`, so this is only a hint.
+
+### Fewer threads, and one slice at a time
+
+Work that nobody waits for now gets a fifth of the cores in each worker, a shadow loads its slices one by one with rests between, and the old holder waits a second after the switch. The three were measured only together, one run each.
+
+| | acknowledged, s | freshness until then, and after, ms | worst read, ms | ten statements beside it, ms |
+| --- | --- | --- | --- | --- |
+| `COPY`, on a busy host both times | 19.8, then 20.5 | 3,464 and 907, then 901 and 1,296 | 583, then 875 | 737, then 1,035 |
+| `UPDATE` | 11.7, then 12.3 | 754 and 930, then 778 and 920 | 696, then 482 | 903, then 610 |
+
+The worst stall, at the load, is gone. The rest has hardly moved, so our guess that threads were the main cause is not borne out. The aim of 500 ms is missed about twofold.
+
+In that `UPDATE` the shadows had their first pieces after 1.2 to 2.6 s, read the last after 3.9 to 5.7, and read the seal after 7.7 to 8.0. From there the switch took 50 to 170 ms. Half the views reached their subscribers 241 ms after the answer, and the last 747.
+
+**Midnight missed on real processes**, though it switches in the simulation. In one run of the bug's script on 6 cores, the neighbours stayed under 0.3 s, but the view of 2 million rows was 3.3 s behind, and its holder gave it up for its size.
+We don't know whether it had a shadow. The suspect is the smaller surge 5 s earlier: a holder gives up a view with that much output, and a view that has left its group leaves the fork too.
+
+Not run with shadows: ten million rows, kills at full size, the steady figures and `three-failures`. The limit on threads also applies to standbys and to moving state to files, so those runs matter.
+
+`StandbyPause` and the announcements stay. Steps that nobody prepared still need them: a followed database's, a backlog, a fan-out, and `freshet.prepare = off`.

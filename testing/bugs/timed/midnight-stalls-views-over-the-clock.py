@@ -2,7 +2,7 @@
 
 Promise: P273 of docs/promises.md.
 Steps: 2 million offers expire at once, as they would at midnight, and a tenth as many 5 s earlier. A view lists the valid ones with their shops.
-Got, at 1f468dc9: on 6 cores, 2.9 to 4.7 s for all three views that read the clock.
+Got, shortly before a2ed225e: on 6 cores, 3.3 s for that view, which left its group, and under 0.3 s for the others.
 """
 
 import time
