@@ -210,9 +210,11 @@ public final class Preparations {
                     && groups.stream().noneMatch(group -> isAwaited(group, upcoming, groups))) {
                 release(commit, groups);
             }
-            if (upcoming instanceof Upcoming.Commit commit
-                    && probes.apply(commit.source()) instanceof SourceProbe probe) {
-                probe.noteComputed(commit.id(), computedThrough(upcoming, groups));
+            if (upcoming instanceof Upcoming.Commit commit) {
+                SourceProbe probe = probes.apply(commit.source());
+                if (probe != null) {
+                    probe.noteComputed(commit.id(), computedThrough(upcoming, groups));
+                }
             }
         });
     }
