@@ -84,3 +84,22 @@ class Brokers:
         login = f"SCRAM-SHA-512=[name={USER},password={PASSWORD}]"
         words = ["format", "--cluster-id", "ZnJlc2hldC10ZXN0LWthZg", "--config", settings, "--add-scram", login]
         return subprocess.Popen([*JAVA, "kafka.tools.StorageTool", *words], stdout=subprocess.DEVNULL)
+
+
+class Producer:
+    """Makes topics and writes to them. It belongs to one thread."""
+
+    def __init__(self, brokers):
+        command = [*JAVA, "testing/bugs/TopicWriter.java", brokers.plain]
+        self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
+        _cleanups.append(self.process.kill)
+
+    def ask(self, verb, topic, number=0, *words):
+        """`create` and `grow` take a count of partitions, and `trim` the one to empty. There is also `delete`."""
+        print(verb, topic, number, *words, file=self.process.stdin)
+        return next(line[2:].strip() for line in self.process.stdout if line.startswith("= "))
+
+    def send(self, topic, key, value, partition=0, millis="-", wait=True):
+        """Gives the record's place, as `freshet.wait_for` takes it."""
+        parts = ("-" if each is None else (each if isinstance(each, bytes) else each.encode()).hex() for each in (key, value))
+        return f"{topic}:{partition}:{self.ask('send' if wait else 'queue', topic, partition, millis, *parts)}"
