@@ -4,7 +4,7 @@ Every statement's answer, the tables at the end, and every answer of a view to a
 Transactions that roll back or time out also write a value on which one view would fail.
 SEED, ROWS, SECONDS_OF_LOAD and SETTINGS vary the run. With PREPARE=1 some commits wait for shadows. FAULTS names the roles to strike,
 and with DDL=1 views come, go and are replaced, and backups are taken. With RELEASE=COMMIT the cluster begins as that release,
-and the load goes on until it has been upgraded and raised.
+and the load goes on while it is upgraded, taken back, upgraded again and raised.
 """
 
 import itertools
@@ -23,7 +23,9 @@ ROWS, POISON = int(os.environ.get("ROWS", 16_000)), 666_666_666
 PREPARE, RELEASE = bool(os.environ.get("PREPARE")), os.environ.get("RELEASE")
 NEW_STATEMENTS = [
     "SET freshet.prepare = on; INSERT INTO s.spare (v) SELECT generate_series(1, 60000)",
-    "SELECT sum(value) FROM (SELECT count(*) AS value FROM freshet.views) q",
+    "CREATE SOURCE k FROM KAFKA (brokers 'nonsense')",
+    "CREATE OR REPLACE MATERIALIZED VIEW near AS SELECT count(*) FROM s.a JOIN s.b ON point(a.v, a.k) <-> point(b.v, b.k) < 2 WHERE a.id < 300",
+    "SELECT * FROM near",
     "CREATE OR REPLACE MATERIALIZED VIEW ages AS SELECT sum(a.v::numeric * b.v), max(now()) FROM s.a JOIN s.b USING (k) WHERE a.id < 50",
     "SELECT count(*) FROM ages",
     "DECLARE c CURSOR FOR SUBSCRIBE (SELECT * FROM plain ORDER BY a LIMIT 2)",
@@ -37,6 +39,9 @@ VIEWS = {
     "joined": "SELECT a.id, a.v + b.v FROM {s}.a JOIN {s}.b ON b.u = a.id WHERE a.k < 3",
     "fragile": f"SELECT k, count(*) || ' ' || sum(v + 1 / (v - {POISON})) || ' ' || max(v) FROM {{s}}.b GROUP BY k",
     "bagged": "SELECT id % 100, count(*) || ' ' || sum(v) FROM {s}.bag WHERE NOT EXISTS (SELECT FROM {s}.a WHERE a.u = bag.id AND a.k = 0) GROUP BY 1",
+    "latest": "SELECT DISTINCT ON (v) v, id FROM {s}.a ORDER BY v, id DESC",
+    "running": "SELECT id, sum(v) OVER w || ' ' || rank() OVER w FROM {s}.b WHERE id % 8 = 0 WINDOW w AS (PARTITION BY k ORDER BY v)",
+    "products": "SELECT a.k, sum(a.v * b.v) FROM {s}.a JOIN {s}.b ON b.id = a.v GROUP BY 1",
     "top": "SELECT id, v FROM (SELECT id, v FROM {s}.a UNION ALL SELECT id, v FROM {s}.b) q ORDER BY v DESC, id LIMIT 50",
 }
 seed = int(os.environ.get("SEED", 1))
@@ -185,12 +190,12 @@ def ddl(draw=random.Random(-seed - 1), connection=cluster.connect(2)):
 
 def upgrade():
     time.sleep(8)
-    cluster.launcher = "./freshet"
-    for words in ("restart", "--keep-version"), ("versions", "--raise"):
+    old, trying = cluster.launcher, ("./freshet", "restart", "--keep-version")
+    for cluster.launcher, *words in trying, (old, "restart"), trying, ("./freshet", "versions", "--raise"):
         trial.log(*words, cluster.freshet(*words).splitlines()[-1:])
         for statement in NEW_STATEMENTS:
             trial.log(statement, attempt(cluster.connect(), statement))
-        time.sleep(12)
+        time.sleep(7)
     trial.over.set()
 
 
