@@ -101,5 +101,7 @@ class Producer:
 
     def send(self, topic, key, value, partition=0, millis="-", wait=True):
         """Gives the record's place, as `freshet.wait_for` takes it."""
-        parts = ("-" if each is None else (each if isinstance(each, bytes) else each.encode()).hex() for each in (key, value))
+        parts = (
+            "-" if each is None else (each if isinstance(each, bytes) else each.encode()).hex() for each in (key, value)
+        )
         return f"{topic}:{partition}:{self.ask('send' if wait else 'queue', topic, partition, millis, *parts)}"

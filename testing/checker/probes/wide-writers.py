@@ -46,7 +46,9 @@ VIEWS = {
 }
 seed = int(os.environ.get("SEED", 1))
 settings = [f"--set={each}" for each in os.environ.get("SETTINGS", "").split()]
-cluster = Cluster("--sources", "s", "--workers", "3", *settings, memory_mb=9000, launcher=release(RELEASE) if RELEASE else "./freshet")
+cluster = Cluster(
+    "--sources", "s", "--workers", "3", *settings, memory_mb=9000, launcher=release(RELEASE) if RELEASE else "./freshet"
+)
 oracle = Postgres(settings=["fsync=off", "jit=off", "work_mem=64MB"]).connect()
 oracle.execute("SET enable_nestloop = off")
 admin = cluster.connect()
@@ -65,6 +67,7 @@ for name, query in VIEWS.items():
     trial.queries[name] = shaped(query, "public"), None
 admin.execute("CREATE MATERIALIZED VIEW stacked AS SELECT a % 7 a, count(*) || max(b) b FROM plain GROUP BY 1")
 trial.queries["stacked"] = f"SELECT a % 7, count(*) || max(b) FROM ({trial.queries['plain'][0]}) q GROUP BY 1", None
+faults, errands = random.Random(-seed), random.Random(-seed - 1000)
 tickets, commits, doubtful, outcomes = itertools.count(1), {}, {}, Counter()
 
 
@@ -89,10 +92,14 @@ def statement_of(draw, wide):
             f"INSERT INTO {t} AS x SELECT g, NULL, {n}, g % 5 {series} ON CONFLICT (id) DO UPDATE SET v = (x.v + excluded.v) % 1000",
             f"INSERT INTO {t} SELECT g, g, {n}, 1 {series} WHERE NOT EXISTS (SELECT FROM {t} WHERE id = g) AND NOT EXISTS (SELECT FROM {t} WHERE u = g)",
             f"INSERT INTO {t} SELECT {ROWS * 4} + g, {ROWS * 2} + g, {n}, 2 {series}",
-            f"DELETE FROM {t} WHERE id BETWEEN {ROWS * 2} AND {ROWS * 6}" if wide else f"DELETE FROM {t} WHERE u = {low}",
+            f"DELETE FROM {t} WHERE id BETWEEN {ROWS * 2} AND {ROWS * 6}"
+            if wide
+            else f"DELETE FROM {t} WHERE u = {low}",
             f"UPDATE {t} SET id = id + {ROWS * 2} WHERE id BETWEEN {low} AND {high} AND v % 2 = 0",
             f"INSERT INTO {{s}}.bag (id, v) SELECT id, v FROM {t} WHERE {where}",
-            f"DELETE FROM {{s}}.bag WHERE id BETWEEN {low - 3000} AND {high + 3000}" if wide else f"INSERT INTO {{s}}.bag (id, v) VALUES ({low}, 1)",
+            f"DELETE FROM {{s}}.bag WHERE id BETWEEN {low - 3000} AND {high + 3000}"
+            if wide
+            else f"INSERT INTO {{s}}.bag (id, v) VALUES ({low}, 1)",
             f"SELECT count(*), sum(v::bigint * id), count(u) FROM {t} WHERE {where}",
             "TRUNCATE {s}.bag" if wide and n < 400 else f"SELECT count(*), sum(v) FROM {t} WHERE {where}",
         ]
@@ -104,8 +111,13 @@ def answer_of(cursor):
 
 
 def transact(connection, draw, wide):
-    ticket, kind = next(tickets), draw.choice(["string", "string", "block", "block", "savepoint", "rollback", "timeout", "alone"])
-    statements = [statement_of(draw, wide and (i == 0 or draw.random() < 0.4)) for i in range(draw.choice([1, 1, 2, 3]))]
+    ticket, kind = (
+        next(tickets),
+        draw.choice(["string", "string", "block", "block", "savepoint", "rollback", "timeout", "alone"]),
+    )
+    statements = [
+        statement_of(draw, wide and (i == 0 or draw.random() < 0.4)) for i in range(draw.choice([1, 1, 2, 3]))
+    ]
     draw.shuffle(statements)
     statements.insert(draw.choice([0, len(statements)]), f"INSERT INTO {{s}}.tickets (id) VALUES ({ticket})")
     if kind == "alone" and not RELEASE and "source" not in os.environ.get("FAULTS", ""):
@@ -114,7 +126,11 @@ def transact(connection, draw, wide):
     poison = f"UPDATE s.b SET v = {POISON} WHERE id BETWEEN {low} AND {low + (3000 if wide else 2)}"
     prepare = draw.choice(["on", "default", "off"] if wide else ["default"] * 60 + ["on"]) if PREPARE else "off"
     connection.execute("SET statement_timeout = 0" + ("" if RELEASE else f"; SET freshet.prepare = '{prepare}'"))
-    sent, answers, before = [each.format(s="s") for each in statements], [], connection.info.parameter_status("freshet.last_commit")
+    sent, answers, before = (
+        [each.format(s="s") for each in statements],
+        [],
+        connection.info.parameter_status("freshet.last_commit"),
+    )
     try:
         if kind in ("string", "timeout", "alone"):
             if kind == "timeout":
@@ -167,12 +183,18 @@ def writer(number):
     return write
 
 
-def ddl(draw=random.Random(-seed - 1), connection=cluster.connect(2)):
-    name = draw.choice(list(VIEWS))
-    for statement in draw.choice(
+def ddl():
+    name = errands.choice(list(VIEWS))
+    for statement in errands.choice(
         [
-            [f"CREATE OR REPLACE MATERIALIZED VIEW {name} AS {shaped(VIEWS[name], 's')} WHERE a > -{draw.randrange(5, 999)}"],
-            [f"CREATE MATERIALIZED VIEW extra AS {shaped(VIEWS[name], 's')}", "SELECT count(*) FROM extra", "DROP MATERIALIZED VIEW extra"],
+            [
+                f"CREATE OR REPLACE MATERIALIZED VIEW {name} AS {shaped(VIEWS[name], 's')} WHERE a > -{errands.randrange(5, 999)}"
+            ],
+            [
+                f"CREATE MATERIALIZED VIEW extra AS {shaped(VIEWS[name], 's')}",
+                "SELECT count(*) FROM extra",
+                "DROP MATERIALIZED VIEW extra",
+            ],
             ["ALTER TABLE s.tickets ADD COLUMN c int DEFAULT 3", "ALTER TABLE s.tickets DROP COLUMN c"],
             ["CREATE INDEX i ON plain (b)", "DROP INDEX i"],
             [f"REFRESH MATERIALIZED VIEW {name}"],
@@ -181,11 +203,13 @@ def ddl(draw=random.Random(-seed - 1), connection=cluster.connect(2)):
     ):
         began = time.monotonic()
         if statement == "backup":
-            got = cluster.freshet("backup", "--to", str(SCRATCH / f"backup-{next(tickets)}"), check=False).stderr.strip() or []
+            got = (
+                cluster.freshet("backup", "--to", str(SCRATCH / f"backup-{next(tickets)}"), check=False).stderr.strip()
+                or []
+            )
         else:
-            got = attempt(connection, statement)
+            got = attempt(admin, statement)
         trial.log(statement[:45], got, f"{time.monotonic() - began:.1f} s")
-
 
 
 def upgrade():
@@ -205,7 +229,7 @@ if RELEASE:
 for number in range(8):
     trial.repeat(writer(number), 0.02 if number < 5 else 0.05)
 if victims := os.environ.get("FAULTS", "").split():
-    trial.repeat(lambda draw=random.Random(-seed): trial.strike(draw, victims), 5)
+    trial.repeat(lambda: trial.strike(faults, victims), 5)
 if os.environ.get("DDL"):
     trial.repeat(ddl, 2)
 trial.over.wait(int(os.environ.get("SECONDS_OF_LOAD", 60)))
@@ -219,7 +243,11 @@ problems += [f"{name}: {got}" for name in trial.queries if (got := attempt(admin
 time.sleep(2)
 for client in trial.clients:
     client.kill()
-for at, row in admin.execute("SELECT position, new_row FROM freshet.changes('s', 0, 1000000) WHERE table_name = 'tickets'") if doubtful else []:
+for at, row in (
+    admin.execute("SELECT position, new_row FROM freshet.changes('s', 0, 1000000) WHERE table_name = 'tickets'")
+    if doubtful
+    else []
+):
     if row and row["id"] in doubtful:
         commits[at] = doubtful[row["id"]], None
 
@@ -233,7 +261,9 @@ for at in sorted({*commits, *judged}):
         replayed = [answer_of(oracle.execute(each.format(s="public"))) for each in statements]
     except psycopg.Error as error:
         replayed = str(error)
-    if answers is not None and [each if each != -1 else 0 for each in replayed] != [each if each != -1 else 0 for each in answers]:
+    if answers is not None and [each if each != -1 else 0 for each in replayed] != [
+        each if each != -1 else 0 for each in answers
+    ]:
         problems.append(f"s:{at} {statements} gave {answers}, not {replayed}")
     for view, got in seen[at].items() if at in judged else []:
         wanted = oracle.execute(
@@ -243,15 +273,27 @@ for at in sorted({*commits, *judged}):
         if got != {wanted}:
             problems.append(f"{view} at s:{at} is {got}, not {wanted}")
 for table, columns in ("a", "*"), ("b", "*"), ("bag", "id, v"), ("tickets", "id"):
-    ours, theirs = (Counter(c.execute(f"SELECT {columns} FROM {s}.{table}")) for c, s in ((admin, "s"), (oracle, "public")))
+    ours, theirs = (
+        Counter(c.execute(f"SELECT {columns} FROM {s}.{table}")) for c, s in ((admin, "s"), (oracle, "public"))
+    )
     if ours != theirs:
         problems.append(f"{table} has {list(ours - theirs)[:3]} and lacks {list(theirs - ours)[:3]}")
 login = "Basic " + b64encode(f"freshet:{cluster.password}".encode()).decode()
 problems += [error for error in trial.errors if not error.startswith(trial.allowed)]
 for log in (cluster.dir / "logs").glob("*.log"):
     lines = log.read_text(errors="replace").splitlines()
-    problems += [f"{log.stem}: " + "\n".join(lines[n : n + 8]) for n, line in enumerate(lines) if " ERROR " in line or "its rows differ" in line][:2]
+    problems += [
+        f"{log.stem}: " + "\n".join(lines[n : n + 8])
+        for n, line in enumerate(lines)
+        if " ERROR " in line or "its rows differ" in line
+    ][:2]
 with urlopen(Request(f"http://127.0.0.1:{cluster.port + 1}/metrics", headers={"Authorization": login})) as metrics:
-    print(*(line.decode() for line in metrics if line.startswith((b"freshet_seals", b"freshet_shadows", b"freshet_store_forks"))))
+    print(
+        *(
+            line.decode()
+            for line in metrics
+            if line.startswith((b"freshet_seals", b"freshet_shadows", b"freshet_store_forks"))
+        )
+    )
 print(dict(outcomes), dict(trial.errors), *problems[:10], sep="\n")
 verdict(not problems, f"{len(problems)} problems in {len(commits)} commits and {len(trial.answers)} answers")
