@@ -90,7 +90,7 @@ class Producer:
     """Makes topics and writes to them. It belongs to one thread."""
 
     def __init__(self, brokers):
-        command = [*JAVA, "testing/bugs/TopicWriter.java", brokers.plain]
+        command = [*JAVA, "testing/bugs/LineProducer.java", brokers.plain]
         self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
         _cleanups.append(self.process.kill)
 

@@ -16,8 +16,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** The producer of brokers.py. It answers each line of its input with one. */
-final class TopicWriter {
-    private TopicWriter() {}
+final class LineProducer {
+    private LineProducer() {}
 
     public static void main(String[] brokers) throws Exception {
         Map<String, Object> settings = Map.of("bootstrap.servers", brokers[0], "enable.metrics.push", false);
@@ -29,13 +29,23 @@ final class TopicWriter {
                 String topic = words[1];
                 int number = Integer.parseInt(words[2]);
                 Object answer = switch (words[0]) {
-                    case "create" -> admin.createTopics(List.of(new NewTopic(topic, number, (short) 1))).all().get();
+                    case "create" ->
+                        admin.createTopics(List.of(new NewTopic(topic, number, (short) 1)))
+                                .all()
+                                .get();
                     case "delete" -> admin.deleteTopics(List.of(topic)).all().get();
-                    case "grow" -> admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(number))).all().get();
-                    case "trim" -> admin.deleteRecords(Map.of(new TopicPartition(topic, number), RecordsToDelete.beforeOffset(-1))).all().get();
+                    case "grow" ->
+                        admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(number)))
+                                .all()
+                                .get();
+                    case "trim" ->
+                        admin.deleteRecords(Map.of(new TopicPartition(topic, number), RecordsToDelete.beforeOffset(-1)))
+                                .all()
+                                .get();
                     default -> {
                         Long millis = words[3].equals("-") ? null : Long.valueOf(words[3]);
-                        Future<RecordMetadata> sent = producer.send(new ProducerRecord<>(topic, number, millis, bytes(words[4]), bytes(words[5])));
+                        Future<RecordMetadata> sent =
+                                producer.send(new ProducerRecord<>(topic, number, millis, bytes(words[4]), bytes(words[5])));
                         yield words[0].equals("send") ? sent.get().offset() : "queued";
                     }
                 };
