@@ -23,6 +23,8 @@ Sort keys and the stretches of a comparison were already there for reads by inde
 The first idea was to take an overspending subscriber out of its audience, and let it resume from history now and then. That needs no new machinery, but it diverges. Each catch-up costs its own gap, so with 2,000 of
 them on a quarter of a core a round takes eight times the last, until the history runs out. One shared round that first adds up the steps is bounded by twice the view's size, however late it is. That is `SlowLane`.
 
+A filter that calls a function soon uses up the loop's effort for a step, and is then tested later, by itself. At first that work was not charged, so such filters escaped the budget. A test of the notices through SQL found it.
+
 Only rejected rows are charged. Charging all tests would have slowed the subscribers of a hot key, whose work is what they asked for.
 
 ## First updates

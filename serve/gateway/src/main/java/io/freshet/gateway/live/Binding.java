@@ -1,6 +1,10 @@
 package io.freshet.gateway.live;
 
 import io.freshet.core.Moment;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.core.row.Allowance;
+import io.freshet.core.row.Effort;
 import io.freshet.gateway.async.Futures;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,7 +86,14 @@ final class Binding {
         if (old != null && given.equals(innerAnswers)) {
             return old;
         }
-        Series next = hub.seriesOf(track, query.closed(subqueries, given));
+        Series next = hub.seriesOf(
+                track,
+                new Effort()
+                        .ifLight(() -> Allowance.within(() -> query.closed(subqueries, given)))
+                        .orElseThrow(
+                                () -> new SqlException(
+                                        SqlState.PROGRAM_LIMIT_EXCEEDED,
+                                        "the live query computes too much from the rows of a subquery: compute that in the subquery's own columns")));
         innerAnswers = given;
         if (!next.equals(old)) {
             leaveSeries();

@@ -122,8 +122,8 @@ final class Board {
                 fail(error.state() == SqlState.SNAPSHOT_TOO_OLD ? cannotResume(error.message()) : error);
                 return Done.DONE;
             });
-        } catch (SqlException e) {
-            fail(e.error());
+        } catch (RuntimeException | StackOverflowError e) {
+            fail(Futures.toError(e));
         }
     }
 

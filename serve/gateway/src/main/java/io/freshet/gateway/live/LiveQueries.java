@@ -103,7 +103,12 @@ public final class LiveQueries {
         for (int left = Math.min(boards.size(), BOARDS_A_TURN); left > 0; left--) {
             Board board = boards.remove();
             board.isQueued = false;
-            board.look();
+            try {
+                board.look();
+            } catch (RuntimeException | StackOverflowError e) {
+                // What one client's query meets must not end the gateway.
+                board.fail(Futures.toError(e));
+            }
         }
         isWorking.set(false);
         if ((!woken.isEmpty() || !boards.isEmpty()) && isWorking.compareAndSet(false, true)) {
@@ -116,7 +121,7 @@ public final class LiveQueries {
         Supplier<CompletableFuture<T>> attempt = () -> {
             try {
                 return CompletableFuture.completedFuture(Allowance.within(work));
-            } catch (SqlException e) {
+            } catch (SqlException | StackOverflowError e) {
                 return CompletableFuture.failedFuture(e);
             }
         };

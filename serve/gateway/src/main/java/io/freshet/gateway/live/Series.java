@@ -106,6 +106,10 @@ final class Series {
     private long usedNanos;
     private boolean isBusy;
     private boolean hasFailed;
+
+    /** What it needed, if it has failed for want of memory. A read at each step would need that as well. */
+    private long lackedBytes;
+
     private boolean isClosed;
 
     Series(LiveQueries hub, Track track, ClosedQuery query) {
@@ -175,6 +179,9 @@ final class Series {
 
     /** Reads the answer at a moment that it has skipped, once for all who ask. It completes on the loop. */
     CompletableFuture<Answer> fetch(Moment moment) {
+        if (hasFailed && lackedBytes > 0) {
+            return CompletableFuture.failedFuture(Claim.refusal(lackedBytes));
+        }
         Frontier own = moment.frontier().restrict(track.sources());
         CompletableFuture<Answer> known = fetches.get(own);
         if (known == null) {
@@ -292,7 +299,11 @@ final class Series {
             return;
         }
         Computed computed = outcome.isCompletedExceptionally() ? null : outcome.resultNow();
-        if (computed == null || computed.answer == null || !memory.tryResize(computed.window.heapBytes())) {
+        lackedBytes =
+                computed == null || memory.tryResize(computed.window.heapBytes()) ? 0 : computed.window.heapBytes();
+        if (computed == null || computed.answer == null || lackedBytes > 0) {
+            // Where rows are wide, the spare ones may be what is too much.
+            spareRows = Math.max(1, spareRows / 4);
             fail();
             return;
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.freshet.e2e.TestCluster;
 import io.freshet.e2e.live.LiveStream.Item;
+import io.freshet.servers.PostgresCluster;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.sql.Connection;
@@ -120,7 +121,8 @@ class LiveQueriesTest {
                 "SELECT id FROM board WHERE id = (SELECT id FROM a.loads); 21000",
                 "SELECT id FROM board ORDER BY 1 / (id - 4) LIMIT 1; 22012",
                 "SELECT 1 / (id - 1) FROM board ORDER BY id LIMIT 1 OFFSET 1; 22012",
-                "SELECT id FROM board LIMIT -1; 2201W"
+                "SELECT id FROM board LIMIT -1; 2201W",
+                "SELECT id FROM board b WHERE EXISTS (SELECT FROM a.desks WHERE repeat(who, 1000000) = b.id::text); 54000"
             })
     void whatCannotBeKeptUpToDateIsRefused(String query, String state) {
         assertThat(stateOf(() -> run("DECLARE c CURSOR FOR SUBSCRIBE (" + query + "); FETCH 1 FROM c")))
@@ -162,6 +164,33 @@ class LiveQueriesTest {
             assertThat(changes("c")).hasSize(1);
             run(change.substring(0, change.lastIndexOf('>')));
             assertThat(stateOf(() -> changes("c"))).as(change).isEqualTo(change.substring(change.lastIndexOf('>') + 1));
+        }
+    }
+
+    @Test
+    void anEntitlementMayBeInPostgres() throws SQLException {
+        try (PostgresCluster postgres = new PostgresCluster()) {
+            postgres.createDatabase("hr");
+            postgres.primary()
+                    .execute(
+                            "hr",
+                            "CREATE TABLE staff (photo bytea, who text, desk int, PRIMARY KEY (who, desk))",
+                            "INSERT INTO staff VALUES ('', 'ana', 2)");
+            run(postgres.createSource("hr"));
+            TestCluster.await(
+                    "the table is followed",
+                    () -> cluster.psql("TABLE hr.staff").status() == 0);
+            String query =
+                    "SUBSCRIBE (SELECT id FROM board WHERE desk IN (SELECT desk FROM hr.staff WHERE who = 'ana') ORDER BY id LIMIT 1)";
+            run("DECLARE c CURSOR FOR " + query);
+            assertThat(changes("c")).containsExactly("1|4");
+            String frontier = lastFrontier;
+            postgres.primary().execute("hr", "UPDATE staff SET desk = 1");
+            assertThat(changes("c")).containsExactly("-1|4", "1|1");
+            run("DECLARE again CURSOR FOR " + query + " AFTER '" + frontier + "'");
+            assertThat(changes("again")).containsExactly("-1|4", "1|1");
+            run("CLOSE ALL; RESET freshet.min_frontier");
+            run("DROP SOURCE hr CASCADE");
         }
     }
 

@@ -41,7 +41,8 @@ final class Topic {
     /** In that period, its tests in vain less what its passed rows excuse. */
     private long waste;
 
-    private boolean isSlowed;
+    private boolean isSieved;
+private boolean isSlowed;
     private volatile boolean isDeserted;
 
     Topic(Filter filter) {
@@ -61,7 +62,10 @@ final class Topic {
         return isSlowed;
     }
 
-    /** Returns whether that was its last subscriber. */
+    /** It is given only the rows of its regions. */
+void setSieved() { isSieved = true; }
+
+/** Returns whether that was its last subscriber. */
     boolean remove(Subscriber subscriber) {
         isDeserted = subscribers.remove(subscriber) && subscribers.isEmpty();
         return isDeserted;
@@ -118,8 +122,9 @@ final class Topic {
                 : budget.effort().ifLight(() -> filter.applyResidual(rows)).orElse(null);
         unfiltered = passed == null;
         if (passed == null) {
-            return rows;
-        }
+ // It will test them elsewhere, at no less cost, and nobody will count how many pass.
+ if (!isSieved && budget.hasRoom() && (filter.keyColumns().isEmpty() || rows.size() > FREE_WASTE)) { countWaste(rows.size(), 0, budget.waste()); }
+ return rows; }
         budget.spend(passed.byteSize());
         countWaste(rows.size() - passed.size(), passed.size(), budget.waste());
         return passed;
