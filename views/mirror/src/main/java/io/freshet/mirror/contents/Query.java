@@ -82,6 +82,19 @@ public record Query(
         });
     }
 
+    /** Like {@link #answerWithin}, on another thread, and broken off once it is no longer wanted. It completes on the loop. */
+    public CompletableFuture<List<RowBatch>> runWithin(Env env, BooleanSupplier isWanted, long mostBytes) {
+        CompletableFuture<List<RowBatch>> result = new CompletableFuture<>();
+        env.offloadBulk(
+                () -> inTurn(
+                        0,
+                        () -> Effort.until(
+                                () -> checkWanted(isWanted),
+                                () -> CompletableFuture.completedFuture(answerWithin(env, mostBytes)))),
+                done -> pass(done, result));
+        return result;
+    }
+
     /** The same on any loop. Runs never change, so the mirror can go on meanwhile. */
     CompletableFuture<List<RowBatch>> runOn(Env loop, BooleanSupplier isWanted) {
         if (loop.inLoop()) {

@@ -12,6 +12,7 @@ import io.freshet.mirror.contents.Changes;
 import io.freshet.mirror.contents.Filter;
 import io.freshet.mirror.contents.KeyColumns;
 import io.freshet.mirror.contents.Query;
+import io.freshet.mirror.runs.Run;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Pool;
 import io.freshet.store.rows.Batches;
@@ -36,6 +37,12 @@ final class BigStep {
 
     /** For all the topics of the shared pass. One that wants more than its share reads the step by itself. */
     private static final long MOST_DEALT_BYTES = Heap.BYTES / 16;
+
+    /** If all topics together can't want more than this, each answer is collected, and so held once for all its readers. */
+    private static final long MOST_SHARED_BYTES = Heap.BYTES / 32;
+
+    /** Beyond any estimate of such an answer from its first rows. */
+    private static final long ANY_BYTES = 1L << 40;
 
     private static final int LEAST_BATCHES_A_TASK = 16;
 
@@ -71,16 +78,27 @@ final class BigStep {
 
     private final Env env;
     private final Changes difference;
+
+    /** The size up to which an answer is collected. */
+    private final long collectedBytes;
+
     private final List<Order> dealt = new ArrayList<>();
 
     BigStep(Env env, Changes difference) {
+        this(env, difference, MOST_COLLECTED_BYTES);
+    }
+
+    private BigStep(Env env, Changes difference, long collectedBytes) {
+        this.collectedBytes = collectedBytes;
         this.env = env;
         this.difference = difference;
     }
 
     /** @param difference all its rows are in runs, and its errors cancel */
     static void send(Env env, Changes difference, Moment moment, List<Topic> topics) {
-        BigStep step = new BigStep(env, difference);
+        long bytes = difference.runs().stream().mapToLong(Run::rowBytes).sum();
+        BigStep step = new BigStep(
+                env, difference, bytes * topics.size() <= MOST_SHARED_BYTES ? ANY_BYTES : MOST_COLLECTED_BYTES);
         for (Topic topic : topics) {
             SharedAnswer.send(isWanted -> step.order(topic.filter(), isWanted), moment, topic.subscribers());
         }
@@ -105,7 +123,7 @@ final class BigStep {
 
     /** Without a residual it is always brief, so it may share the pool's threads. */
     private void lookUp(Order order) {
-        Supplier<List<RowBatch>> answer = () -> order.query.answerWithin(env, MOST_COLLECTED_BYTES);
+        Supplier<List<RowBatch>> answer = () -> order.query.answerWithin(env, collectedBytes);
         try {
             Optional<List<RowBatch>> rows =
                     order.query.filter().hasResidual() ? new Effort().ifLight(answer) : Optional.of(answer.get());
@@ -117,7 +135,7 @@ final class BigStep {
 
     private void runAlone(Order order) {
         var _ = order.query
-                .run(env, order.isWanted)
+                .runWithin(env, order.isWanted, collectedBytes)
                 .handle((rows, failure) ->
                         failure == null ? order.answer.complete(rows) : order.answer.completeExceptionally(failure));
     }

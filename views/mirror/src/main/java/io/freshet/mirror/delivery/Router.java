@@ -52,7 +52,9 @@ final class Router {
         }
         if (regions == null || route.sieve == null || !route.sieve.add(topic, regions)) {
             route.topics.add(topic);
-        } else { topic.setSieved(); }
+        } else {
+            topic.setSieved();
+        }
     }
 
     void remove(Topic topic) {

@@ -42,7 +42,7 @@ final class Topic {
     private long waste;
 
     private boolean isSieved;
-private boolean isSlowed;
+    private boolean isSlowed;
     private volatile boolean isDeserted;
 
     Topic(Filter filter) {
@@ -63,9 +63,11 @@ private boolean isSlowed;
     }
 
     /** It is given only the rows of its regions. */
-void setSieved() { isSieved = true; }
+    void setSieved() {
+        isSieved = true;
+    }
 
-/** Returns whether that was its last subscriber. */
+    /** Returns whether that was its last subscriber. */
     boolean remove(Subscriber subscriber) {
         isDeserted = subscribers.remove(subscriber) && subscribers.isEmpty();
         return isDeserted;
@@ -122,9 +124,12 @@ void setSieved() { isSieved = true; }
                 : budget.effort().ifLight(() -> filter.applyResidual(rows)).orElse(null);
         unfiltered = passed == null;
         if (passed == null) {
- // It will test them elsewhere, at no less cost, and nobody will count how many pass.
- if (!isSieved && budget.hasRoom() && (filter.keyColumns().isEmpty() || rows.size() > FREE_WASTE)) { countWaste(rows.size(), 0, budget.waste()); }
- return rows; }
+            // It will test them elsewhere, at no less cost, and nobody will count how many pass.
+            if (!isSieved && budget.hasRoom() && (filter.keyColumns().isEmpty() || rows.size() > FREE_WASTE)) {
+                countWaste(rows.size(), 0, budget.waste());
+            }
+            return rows;
+        }
         budget.spend(passed.byteSize());
         countWaste(rows.size() - passed.size(), passed.size(), budget.waste());
         return passed;
