@@ -90,6 +90,6 @@ We had expected the biggest view to be last. It was among the first, since its s
 These runs had a third way, between the two: a difference of up to 4 MB was added up by one task, and then routed as a small step. It was meant for views whose difference is only small changes that cancel. It put still more on the loop, and
 the last views of both runs had taken it or waited behind it. It is gone (the commit "Add up a modest difference in one task").
 
-The next thing to try is to sort anything over 16 KB before the switch, join it as runs, and put off their merge.
+Now anything over 16 KB is sorted before the switch and joins as runs, and their merge is put off. That has not been timed at full size.
 
 A store also hashed each row three times: for its checksum, to fetch its page early, and to add it. It now does so once. The gain was not measured.
