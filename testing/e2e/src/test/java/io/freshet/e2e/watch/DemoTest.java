@@ -12,6 +12,7 @@ import io.freshet.cli.cluster.Machine;
 import io.freshet.cli.cluster.Poll;
 import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
+import io.freshet.servers.KafkaBroker;
 import io.freshet.servers.PostgresCluster;
 import io.freshet.servers.PostgresPrograms;
 import io.freshet.servers.PostgresServer;
@@ -161,13 +162,16 @@ class DemoTest {
 
     @Test
     void everyMetricThatIsNamedAnywhereIsServed() throws Exception {
-        try (PostgresServer target = PostgresServer.start()) {
+        try (PostgresServer target = PostgresServer.start();
+                KafkaBroker broker = KafkaBroker.start()) {
+            psql("CREATE SOURCE topics FROM KAFKA (brokers '%s')".formatted(broker.address()));
             psql("CREATE MATERIALIZED VIEW sunk AS SELECT count(*) AS n FROM shipments.depots");
             psql("CREATE SINK measured FROM sunk INTO POSTGRES (url '%s', table 'sunk', key (n))"
                     .formatted(target.url("postgres")));
             assertMetricsAreServed();
         } finally {
             psql("DROP MATERIALIZED VIEW IF EXISTS sunk CASCADE");
+            psql("DROP SOURCE IF EXISTS topics");
         }
     }
 
