@@ -7,6 +7,7 @@ import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.store.protocol.Command;
+import io.freshet.store.protocol.FencingToken;
 import io.freshet.store.protocol.Result;
 import io.freshet.store.protocol.ViewDelta;
 import io.freshet.store.shard.ForkTable;
@@ -16,6 +17,7 @@ import io.freshet.store.shard.ViewDirectory;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -45,6 +47,9 @@ final class Room {
     private final long quotaBytes;
     private final long spareBytes;
     private long grownBytes;
+
+    /** By lease and view, what the earlier pieces of a step have added on full disks. A view's size doesn't have it yet. */
+    private final Map<FencingToken, Map<Long, Long>> stagedBytes = new HashMap<>();
 
     Room(Env env, ReplicatedGroup<?> group, Shard shard) {
         ClusterConfig config = env.config();
@@ -78,6 +83,7 @@ final class Room {
         }
         if (group.hasDiskRoom()) {
             grownBytes = 0;
+            stagedBytes.clear();
             return null;
         }
         return refusalOnFullDisks(piece);
@@ -100,16 +106,21 @@ final class Room {
     private @Nullable Result refusalOnFullDisks(Command.Apply piece) {
         Map<Long, Long> growths = new TreeMap<>();
         piece.deltas().forEach(delta -> growths.merge(delta.view(), growth(delta.rows()), Long::sum));
+        if (piece.index() == 0) {
+            stagedBytes.remove(piece.token());
+        }
+        Map<Long, Long> staged = stagedBytes.computeIfAbsent(piece.token(), _ -> new HashMap<>());
         for (Map.Entry<Long, Long> growth : growths.entrySet()) {
             StoredView view = views.find(growth.getKey());
             long expected = growth.getValue() * (piece.replace() ? piece.count() : 1);
             if (view != null
                     && expected > 0
                     && grownBytes + expected > spareBytes
-                    && view.byteSize() + growth.getValue() > SMALL_VIEW_BYTES) {
+                    && view.byteSize() + staged.getOrDefault(view.id(), 0L) + growth.getValue() > SMALL_VIEW_BYTES) {
                 return new Result.Unfit(view.id(), FULL_DISKS);
             }
         }
+        growths.forEach((view, bytes) -> staged.merge(view, bytes, Long::sum));
         grownBytes += growths.values().stream().mapToLong(Long::longValue).sum();
         return null;
     }
