@@ -85,6 +85,8 @@ Lumen at full load on 32 cores, whose host was busy, with timestamps in the shar
 | Worst freshness, and worst read, after the acknowledgement | 1,376 and 814 | 2,629 and 2,065 |
 | Peak heap of a store and a gateway, MB, with garbage | 573 and 1,375 | 1,077 and 1,325 |
 
+The statements took 25.5 and 211 s, on a busy host. During the `COPY`, Lumen's own commits waited for up to 38 s, which has not been traced.
+
 We had expected the biggest view to be last. It was among the first, since its step joins two lists. The time went to the other 480 views: each difference was small enough to be added up and routed on the loop, and together they were not.
 
 These runs had a third way, between the two: a difference of up to 4 MB was added up by one task, and then routed as a small step. It was meant for views whose difference is only small changes that cancel. It put still more on the loop, and
