@@ -46,25 +46,32 @@ Joins and aggregates in a live query; an index for geometric boxes (`<@`); addin
 
 ## Where the time goes
 
-`freshet bench-boards --queries 25000 --seconds 20 --workers 2` at `97202f80`, once, on a 32-core machine that other builds shared. The two gateways were not pinned. All 74,880 answers that were checked were right.
-The row of 100,000 has not been run.
+`freshet bench-boards --workers 2 --seconds 30` at `296d5f94`, three times for each size, on a 32-core AMD EPYC that ran nothing else. For 25,000 it had `--queries 25000 --cores 2`, so the two gateways had four cores.
+Cells are the range of the runs. All 1.4 million answers that were checked were right.
 
-| phase, in ms | half | 90% | 99% | least |
-| --- | --- | --- | --- | --- |
-| From a commit's being due to its acknowledgement | 5 | 7 | 15 | |
-| From the moment to the event's encoding | 19 | 26 | 43 | |
-| From its being due to its row on a screen | 46 | 62 | 80 | 25 and 45: the commit, and the wait for a moment |
+| | 25,000 queries | 100,000 | least |
+| --- | --- | --- | --- |
+| All current after, s | 12.6 to 15.2 | 11.0 to 12.6 | |
+| Commit, from its being due, p50 and p99 ms | 4; 33 to 40 | 4; 16 to 19 | |
+| From the moment to the event's encoding, p50 and p99 | 16 to 17; 48 to 54 | 18 to 20; 40 to 42 | |
+| From being due to the row on a screen, p50 | 41 | 42 to 45 | 24: the commit, and half the wait for a moment |
+| The same, p90 | 58 to 59 | 59 to 62 | 40 |
+| The same, p99 | 94 to 102 | 76 to 78 | about 45 |
+| Events a second | 17,650 | 70,800 | |
 
-The longest was 946 ms. That is probably no delay: a row that changed beyond a page, and came into it when another left, is timed from its own change.
+The slowest 1% at 25,000 go with slower commits, which pass through the same four cores. The longest single figures were 0.7 to 1.0 s. I take those for no delay, but have not shown it: a row that changed beyond a page,
+and came into it when another left, is timed from its own change.
 
-| the gateways' threads | cores at 17,700 events a second | cores while connecting, for 11.2 s |
-| --- | --- | --- |
-| Clients' loops, in the kernel | 0.33 | 0.15 |
-| Clients' loops, computing | 0.29 | 1.12 |
-| Live loops | 0.34 | 0.34 |
-| Mirrors | 0.22 | 0.57 |
-| Shared scans for first answers | | 5.15 |
-| Compilers, collectors, the writer's session and the rest | 0.33 | 2.4 |
-| All | 1.51 | 9.7 |
+| the gateways' cores | 25,000 | 100,000 | 100,000, while connecting |
+| --- | --- | --- | --- |
+| Clients' loops, in the kernel | 0.23 to 0.26 | 1.14 to 1.18 | 0.5 to 0.7 |
+| Clients' loops, computing | 0.17 | 0.72 to 0.75 | 2.1 to 2.8 |
+| Live loops | 0.20 | 0.51 to 0.54 | 0.6 to 0.7 |
+| Mirrors | 0.16 to 0.17 | 0.17 to 0.21 | 0.6 to 0.7 |
+| Shared scans for first answers | | | 2.6 to 3.6 |
+| All, with collectors and compilers | 0.97 to 1.01 | 2.93 to 3.06 | |
 
-The writes alone take 0.33, so the gateways are at 4.6 times their limit. No loop is near full. Connecting is mostly scans, which run back to back for as long as boxes and prefixes keep arriving: each searches the regions for all 500,000 rows, at about 1 µs a search.
+At 100,000 the writes alone take 1.15 cores, so the gateways are at 2.6 times their limit, and the median is at 1.8 times its own. No loop is near full. What stands in the way is 10 µs of computing for each event on the clients' loops, and 7 on
+the live loops. Neither has been profiled in the steady state. Connecting is scans and logins. The scans run back to back for as long as boxes and prefixes keep arriving, and each searches the regions for all 500,000 rows.
+
+`--entitled` and more than two gateways have not been timed.
