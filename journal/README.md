@@ -36,6 +36,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [A replacement beside other changes](whole-transactions.md)
 - [One moment for a write and its query](one-moment-for-a-write.md)
 - [Serializable through views](serializable-views.md)
+- [A source that skips though it has lost nothing](needless-skips.md)
 - [Long jobs side by side](jobs-side-by-side.md)
 - [Serial numbers as a row](serial-numbers.md)
 - [Advisory locks under limits](advisory-locks-under-limits.md)

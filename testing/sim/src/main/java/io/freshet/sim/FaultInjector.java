@@ -50,6 +50,7 @@ public final class FaultInjector {
     private final List<Runnable> repairs = new ArrayList<>();
     private final Map<String, SimDisk.Copy> oldDisks = new HashMap<>();
     private final Set<String> badDisks = new HashSet<>();
+    private final Set<String> wiped = new HashSet<>();
     private List<Fault> kinds;
     private boolean stopped;
 
@@ -128,6 +129,11 @@ public final class FaultInjector {
         victims.stream().map(sim::node).forEach(FaultInjector::revive);
     }
 
+    /** Whether it has wiped the disks of most of these nodes, one at a time. */
+    public boolean hasWipedMostOf(List<String> nodes) {
+        return 2 * nodes.stream().filter(wiped::contains).count() > nodes.size();
+    }
+
     private void strike(Fault fault, SimNode node) {
         LOG.debug("{}: {} strikes {}", sim.elapsed(), fault, node.name());
         switch (fault) {
@@ -157,7 +163,11 @@ public final class FaultInjector {
             }
             case REPLAY_LAG ->
                 forAWhile(() -> lag(node, Duration.ofMillis(random.nextInt(3000))), () -> lag(node, Duration.ZERO));
-            case WIPED_DISK -> spoilDisk(node, node.disk()::wipe);
+            case WIPED_DISK ->
+                spoilDisk(node, () -> {
+                    wiped.add(node.name());
+                    node.disk().wipe();
+                });
             case OLD_DISK -> swapDisk(node);
             case FLIPPED_BIT -> spoilDisk(node, () -> node.disk().flipBit(""));
         }

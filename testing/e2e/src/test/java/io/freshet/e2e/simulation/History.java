@@ -9,18 +9,24 @@ import io.freshet.e2e.simulation.ViewKind.Row;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** What clients sent and were shown, and the check of that record against the promises. */
 final class History {
+    /** A source that skips goes on at the time in microseconds, which no count of commits comes near. */
+    private static final long LEAST_SKIPPED_TO = 1L << 40;
+
     private record Shown(ViewKind kind, Frontier frontier, Map<List<Long>, Long> rows) {}
 
     private final List<Commit> commits = new ArrayList<>();
     private final List<Shown> shown = new ArrayList<>();
     private final Map<Long, Frontier> furthestShown = new HashMap<>();
+    private final Set<String> maySkip = new HashSet<>();
     private Frontier acknowledged = Frontier.EMPTY;
     private long events;
 
@@ -48,6 +54,11 @@ final class History {
         commit.acknowledged = ++events;
         commit.position = position;
         acknowledged = acknowledged.join(Frontier.of(commit.source, position));
+    }
+
+    /** Most of the source's voters have come back empty, so it may go on at fresh positions, once. It may still lose nothing. */
+    void allowSkip(String source) {
+        maySkip.add(source);
     }
 
     /** The last acknowledged position of each source. */
@@ -81,7 +92,7 @@ final class History {
             long lastSent = 0;
             long firstLeftOut = Long.MAX_VALUE;
             for (String source : frontier.sources()) {
-                int position = Math.toIntExact(frontier.position(source));
+                int position = sources.get(source).countAt(frontier.position(source));
                 lastSent = Math.max(lastSent, sources.get(source).lastSentUpTo[position]);
                 firstLeftOut = Math.min(firstLeftOut, sources.get(source).firstAcknowledgedAfter[position]);
             }
@@ -115,6 +126,12 @@ final class History {
         private final long[] lastSentUpTo;
         private final long[] firstAcknowledgedAfter;
 
+        /** How many positions it has skipped, and between which counts of commits. Those that nobody was told of may be on either side. */
+        private long skipped;
+
+        private long leastBeforeSkip;
+        private long mostBeforeSkip = Long.MAX_VALUE;
+
         SourceHistory(String source, List<Long> ledger) {
             this.source = source;
             // The first position made the ledger itself.
@@ -127,9 +144,13 @@ final class History {
             assertThat(byPosition)
                     .doesNotHaveDuplicates()
                     .allMatch(commit -> commit.source.equals(source) && !commit.refused);
+            if (maySkip.contains(source)) {
+                findSkip(byPosition);
+            }
             for (Commit commit : commits) {
                 if (commit.source.equals(source) && commit.position > 0) {
-                    assertThat(byPosition.indexOf(commit) + 1L)
+                    long count = byPosition.indexOf(commit) + 1L;
+                    assertThat(count > mostBeforeSkip ? count + skipped : count)
                             .as("the position in %s of commit %d", source, commit.id)
                             .isEqualTo(commit.position);
                 }
@@ -145,8 +166,29 @@ final class History {
             }
         }
 
+        private void findSkip(List<Commit> byPosition) {
+            for (int count = 1; count <= byPosition.size() && skipped == 0; count++) {
+                long position = byPosition.get(count - 1).position;
+                if (position >= LEAST_SKIPPED_TO) {
+                    skipped = position - count;
+                    mostBeforeSkip = count - 1L;
+                } else if (position > 0) {
+                    leastBeforeSkip = count;
+                }
+            }
+        }
+
+        /** How many commits there are up to a position. */
+        int countAt(long position) {
+            boolean isAfterSkip = skipped > 0 && position >= LEAST_SKIPPED_TO;
+            assertThat(isAfterSkip ? position - skipped >= leastBeforeSkip : position <= mostBeforeSkip)
+                    .as("%s has not skipped position %d", source, position)
+                    .isTrue();
+            return Math.toIntExact(isAfterSkip ? position - skipped : position);
+        }
+
         List<Row> at(Frontier frontier) {
-            return frontier.has(source) ? tables.get(Math.toIntExact(frontier.position(source))) : List.of();
+            return frontier.has(source) ? tables.get(countAt(frontier.position(source))) : List.of();
         }
     }
 }

@@ -206,6 +206,9 @@ final class Scenario {
         faults.start(Duration.ofMillis(sim.random().nextInt(100, 900)));
         sim.runFor(duration);
         faults.stop();
+        SOURCES.stream()
+                .filter(source -> faults.hasWipedMostOf(sim.config().sourceVoters(source)))
+                .forEach(history::allowSkip);
     }
 
     /** Checks that the cluster heals by itself, that every view is then fresh, and that nothing shown was wrong. */
