@@ -82,13 +82,17 @@ final class BigStep {
     /** The size up to which an answer is collected. */
     private final long collectedBytes;
 
+    /** A first update that was streamed would keep the runs of the whole view, where nobody counts them. */
+    private final boolean isFirstScan;
+
     private final List<Order> dealt = new ArrayList<>();
 
     BigStep(Env env, Changes difference) {
-        this(env, difference, MOST_COLLECTED_BYTES);
+        this(env, difference, MOST_COLLECTED_BYTES, true);
     }
 
-    private BigStep(Env env, Changes difference, long collectedBytes) {
+    private BigStep(Env env, Changes difference, long collectedBytes, boolean isFirstScan) {
+        this.isFirstScan = isFirstScan;
         this.collectedBytes = collectedBytes;
         this.env = env;
         this.difference = difference;
@@ -97,8 +101,8 @@ final class BigStep {
     /** @param difference all its rows are in runs, and its errors cancel */
     static void send(Env env, Changes difference, Moment moment, List<Topic> topics) {
         long bytes = difference.runs().stream().mapToLong(Run::rowBytes).sum();
-        BigStep step = new BigStep(
-                env, difference, bytes * topics.size() <= MOST_SHARED_BYTES ? ANY_BYTES : MOST_COLLECTED_BYTES);
+        long collected = bytes * topics.size() <= MOST_SHARED_BYTES ? ANY_BYTES : MOST_COLLECTED_BYTES;
+        BigStep step = new BigStep(env, difference, collected, false);
         for (Topic topic : topics) {
             SharedAnswer.send(isWanted -> step.order(topic.filter(), isWanted), moment, topic.subscribers());
         }
@@ -134,10 +138,11 @@ final class BigStep {
     }
 
     private void runAlone(Order order) {
-        var _ = order.query
-                .runWithin(env, order.isWanted, collectedBytes)
-                .handle((rows, failure) ->
-                        failure == null ? order.answer.complete(rows) : order.answer.completeExceptionally(failure));
+        CompletableFuture<List<RowBatch>> found = isFirstScan
+                ? order.query.run(env, order.isWanted)
+                : order.query.runWithin(env, order.isWanted, collectedBytes);
+        var _ = found.handle((rows, failure) ->
+                failure == null ? order.answer.complete(rows) : order.answer.completeExceptionally(failure));
     }
 
     void dealAll(Runnable then) {
