@@ -11,6 +11,8 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A source has one address, behind which a standby that it can't list takes over. More: {@code -Dfailovers.first=SEED -Dfailovers=N}. */
@@ -88,11 +90,12 @@ class PostgresFailoverSlotsTest {
                 return source.query(servers.standby(), "SELECT 1 FROM pg_ls_waldir() WHERE name = '" + file + "'")
                         .isEmpty();
             });
-            long waymarks = waymarks();
-            TestCluster.await("a digest of the log since", () -> {
-                source.write(Following.FILL_LOG);
-                return waymarks() > waymarks + 1;
-            });
+            // The promotion recycles all files but the last, so the log must not leave that one.
+            source.write("SELECT pg_switch_wal()");
+            long lastFile = Long.parseLong(source.query(source.primary, "SELECT pg_current_wal_lsn() - '0/0'")
+                    .getFirst());
+            source.write(Following.FILL_LOG);
+            TestCluster.await("a digest of the last file", () -> waymarks().anyMatch(position -> position > lastFile));
             source.primary.stop("fast");
             takeOver(source);
             assertThat(source.snapshots()).isEqualTo(2);
@@ -135,10 +138,11 @@ class PostgresFailoverSlotsTest {
         return source;
     }
 
-    private static long waymarks() {
+    private static LongStream waymarks() {
+        Pattern noted = Pattern.compile("Source quiet has been quiet up to position (\\d+)");
         return Following.logs()
-                .filter(line -> line.contains("Source quiet has been quiet up to position"))
-                .count();
+                .flatMap(line -> noted.matcher(line).results())
+                .mapToLong(found -> Long.parseLong(found.group(1)));
     }
 
     /** A standby keeps its copy only once the primary's slot has passed the point at which that was made. */
