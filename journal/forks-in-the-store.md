@@ -92,6 +92,7 @@ We had expected the biggest view to be last. It was among the first, since its s
 These runs had a third way, between the two: a difference of up to 4 MB was added up by one task, and then routed as a small step. It was meant for views whose difference is only small changes that cancel. It put still more on the loop, and
 the last views of both runs had taken it or waited behind it. It is gone (the commit "Add up a modest difference in one task").
 
-Now anything over 16 KB is sorted before the switch and joins as runs, and their merge is put off. That has not been timed at full size.
+`d5ab1eef0` sorted anything over 16 KB before the switch, joined it as runs, and put off their merge. It is reverted: with it, `SlowedFiltersSimulationTest` slowed nobody, so steps of 1,000 rows
+seem to have taken the path of big steps, where filters have no budget. The next try must keep to forks.
 
 A store also hashed each row three times: for its checksum, to fetch its page early, and to add it. It now does so once. The gain was not measured.

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunSet {
     /** So much is sorted or merged on the loop, in about a millisecond. */
-    private static final long LIGHT_BYTES = 256 << 10;
+    static final long LIGHT_BYTES = 256 << 10;
 
     /** Changes gather until they have the view's size, within these bounds, or until a read needs them sorted. */
     private static final long LEAST_SORTED_BYTES = 4 << 10;
@@ -31,9 +31,6 @@ final class RunSet {
     private static final long MOST_UNSORTED_BYTES = LIGHT_BYTES / 4 * 3;
 
     private static final long MOST_SORTED_BY_A_READ = 16 << 10;
-
-    /** Hundreds of views may each have so much to do in one turn of the loop. */
-    static final long SLIGHT_BYTES = 16 << 10;
 
     /** A run is merged with those smaller than it when they have so many times its size: while changes come, and once they rest. */
     private static final double BUSY_RATIO = 5;
@@ -107,14 +104,12 @@ final class RunSet {
         }
     }
 
-    /** Adds runs that others may have too. They are merged later, since many views may get some at once. */
+    /** Adds runs that others may have too. */
     void addRuns(List<Run> more) {
         if (!more.isEmpty()) {
             setRuns(Stream.concat(runs.stream(), more.stream()).toList());
             quietTicks = 0;
-            if (!keys.stream().allMatch(this::isBuilt)) {
-                tidySoon();
-            }
+            tidySoon();
         }
     }
 
@@ -133,9 +128,9 @@ final class RunSet {
         return unsorted.byteSize() == 0 && sorting.isEmpty();
     }
 
-    /** Whether the loop can add it all up, and that is less work than to use its runs. */
+    /** Whether the loop can add it all up. */
     boolean isLight() {
-        return byteSize() <= (runs.isEmpty() ? LIGHT_BYTES : SLIGHT_BYTES);
+        return byteSize() <= LIGHT_BYTES;
     }
 
     /** Changes that add up to all its rows. */

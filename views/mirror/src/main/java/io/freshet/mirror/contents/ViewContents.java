@@ -87,9 +87,9 @@ public final class ViewContents {
         return rows.isSorted();
     }
 
-    /** Whether it is worth sorting ahead. */
+    /** Whether more is unsorted than the loop may sort. */
     public boolean hasMuchUnsorted() {
-        return rows.unsortedBytes() > RunSet.SLIGHT_BYTES;
+        return rows.unsortedBytes() > RunSet.LIGHT_BYTES;
     }
 
     /** Changes that add up to all its rows and errors. They have no bags. */
