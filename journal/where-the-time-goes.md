@@ -118,6 +118,52 @@ We guessed that this was why gateways wait during a big step. With `kernel.sched
 3. Split the apply of one huge view, which holds a shard's loop.
 4. Find what makes one steady step in a hundred take ten times as long.
 
+## With big transactions computed ahead
+
+These runs are of `cd1664a6`, on 32 vCPUs and 128 GB. None had a wrong answer, and no view was moved out of its group.
+That commit still sorted small differences early (`d5ab1eef`), which seemed to send ordinary steps down the path for big ones. `c1553b0b` reverted that, and has not been timed.
+
+**Steady**, with `--seconds 30 --check-every 20`. The two commits took turns, three times each. No run of `cd1664a6` was void; 0.4.1's driver has no such test.
+
+| | `cd1664a6` | 0.4.1 (`1f468dc9`) |
+| --- | --- | --- |
+| Freshness p50, ms | 48.5, 41.2, 44.6 | 42.7, 42.2, 41.4 |
+| Freshness p99, ms | 101, 71, 81 | 79, 74, 74 |
+| Worst freshness, ms | 205, 126, 197 | 168, 164, 140 |
+| Commit p50, ms | 13.1, 10.1, 11.7 | 10.3, 10.9, 10.4 |
+| Commit p99, ms | 62, 23, 33 | 25, 27, 24 |
+| Cores, all nodes | 12.5, 12.0, 13.2 | 12.3, 12.2, 12.1 |
+| Memory, MB | 23,228, 24,611, 24,532 | 23,159, 24,822, 24,595 |
+| Load, s | 24.9, 23.0, 22.5 | 25.0, 20.7, 19.0 |
+| Fill, s | 17.8, 15.0, 14.9 | 18.1, 16.0, 14.8 |
+| The vCPUs' wait for the host, whole run, s | 11, 3, 18 | 13, 9, 2 |
+
+**Two runs of the three have a worse tail than any of 0.4.1's**, most of all for commits. The host withheld more CPU in those two, but it withheld as much from 0.4.1, whose tail hardly moved.
+The workers' steps took the same time in both. Three runs can't tell noise from a regression, so this needs longer ones, with `--profile`.
+
+**A million rows**, with `--big STATEMENT --check-every 20 --profile`, each in a new cluster. Each is one run, and **all three are void**: the driver was 64 to 93 ms late at p99.
+The figures of earlier builds and of 0.4.1 are single runs too, from other sittings.
+
+| | `COPY` | `UPDATE` | `DELETE` |
+| --- | --- | --- | --- |
+| Worst freshness, ms | 931 | 600 | 738 |
+| ... in builds shortly before | 1,296 | 920 | 1,283 |
+| ... in 0.4.1 | 4,529 | 2,536 | 2,430 |
+| Acknowledged after, s | 15.3 | 12.0 | 10.7 |
+| ... in builds shortly before | 20.5 | 12.3 | 9.5 |
+| ... in 0.4.1 | 5.0 | 6.7 | 4.7 |
+| From then until half, 90% and all of the views had it, ms | 455, 796, 910 | 294, 420, 564 | 292, 489, 676 |
+| The last view | `lane_cost_r07` | `capacity_gap_r05` | `late_board_r21` |
+| Worst read; Lumen's worst commit, ms | 482; 394 | 291; 322 | 475; 285 |
+| Worst commit of ten statements beside it, ms | 623 | 615 | 496 |
+| A conflicting commit, s | 0.1 | 11.7 | 10.5 |
+| The busiest loop of `shipments` ran, until 90% had it | 50% | 80% | 85% |
+| Memory, MB | 31,044 | 32,761 | 31,803 |
+| The vCPUs' wait for the host, whole run, s | 113 | 35 | 48 |
+
+The worst freshness is a fifth to a third of 0.4.1's, and no view comes long after the rest. The statement pays: it takes 1.8 to 3.1 times as long, and a commit that conflicts with it waits as long.
+Views were already 0.5 to 0.9 s behind before the acknowledgement, so shortening the step after it would gain little by itself.
+
 ## The instruments
 
 **The old scenarios timed their own driver.** `bulk-update` drew a million rows under the traffic's lock after it had noted the start, and gave them back before it noted the end. It showed 10.7 and 10.5 s for a `COPY` and an `UPDATE`
