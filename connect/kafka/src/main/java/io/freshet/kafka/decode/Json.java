@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -14,13 +13,14 @@ import java.io.IOException;
 import java.time.temporal.Temporal;
 import org.jspecify.annotations.Nullable;
 
-/** JSON as plain values: maps, lists, strings, booleans, null and exact numbers. */
+/** JSON as plain values: maps, lists, strings, booleans, null, whole numbers and {@link Numeral}s. */
 final class Json {
     private static final ObjectMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
                     .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
                     .build())
-            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-            .addModule(new SimpleModule().addSerializer(Temporal.class, ToStringSerializer.instance))
+            .addModule(new SimpleModule()
+                    .addSerializer(Temporal.class, ToStringSerializer.instance)
+                    .addDeserializer(Number.class, new Numeral.Reader()))
             .build();
     private static final ObjectReader VALUES = MAPPER.readerFor(Object.class);
 

@@ -68,7 +68,7 @@ class RecordDecoderTest {
             int4        | {"v": 12.5}                          | bad: column v: invalid input
             int4        | {"v": 2147483648}                    | bad: column v: value "2147483648" is out of range
             int2        | {"v": 40000}                         | bad: column v: value "40000" is out of range
-            int8        | {"v": 1e999999999}                   | bad: column v: 1E+999999999 is out of range
+            int8        | {"v": 1e999999999}                   | bad: column v: 1e999999999 is out of range
             int4        | {"v": 1, "v": 2}                     | 2
             int4        | {"V": 1, "v": 2, "V": 3}             | 2
             int4        | {"V": 1, "other": {"v": 5}}          | 1
@@ -84,6 +84,9 @@ class RecordDecoderTest {
             text        | {"v": 17}                            | 17
             text        | {"v": 0.0000001}                     | 0.0000001
             text        | {"v": -0.0}                          | -0.0
+            text        | {"v": {"a": 1e2, "b": [-0.0, -0]}}   | {"a":1e2,"b":[-0.0,-0]}
+            json        | {"v": [1.10, 0.0000001]}             | [1.10,0.0000001]
+            jsonb       | {"v": [1e2, 1.10]}                   | [100, 1.10]
             text        | {"v": "é?"}                          | é?
             text        | {"v": "\\ud800"}                      | bad: column v:
             text        | {"v": "\\u0000"}                      | bad: column v:
@@ -115,6 +118,8 @@ class RecordDecoderTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             numeric   | "AeI=" | "type": "bytes", "name": "org.apache.kafka.connect.data.Decimal", "parameters": {"scale": "2"} | 4.82
             numeric   | "AeI=" |                                                          | bad: column v: "AeI=" may be a decimal in Base64
+            text      | 1e3    |                                                          | 1e3
+            float8    | -0.0   |                                                          | -0
             numeric   | "4.82" |                                                          | 4.82
             date      | 1      | "type": "int32", "name": "io.debezium.time.Date"           | 1970-01-02
             date      | 1      |                                                          | 1970-01-02
