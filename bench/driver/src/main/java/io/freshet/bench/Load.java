@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param scale multiplies the rows and the dispatchers
  * @param rate commits a second
+ * @param pipeline how many commits a writer sends at once
  * @param subscribers null for as many as go with the scale
  */
 public record Load(
@@ -19,17 +20,23 @@ public record Load(
         long seed,
         double scale,
         int rate,
+        int pipeline,
         @Nullable Integer subscribers,
         Copy copy) {
     private static final int DISPATCHERS_PER_VIEW = 20;
 
     public Load(Workload workload, long seed, double scale, int rate) {
-        this(workload, seed, scale, rate, null, Copy.ALONE);
+        this(workload, seed, scale, rate, 1, null, Copy.ALONE);
+    }
+
+    /** The same commits, so many at once. */
+    public Load inPipelinesOf(int commits) {
+        return new Load(workload, seed, scale, rate, commits, subscribers, copy);
     }
 
     /** This much for each copy of the workload. Each copy has a seed of its own. */
     public Load of(Copy part, @Nullable Integer itsSubscribers) {
-        return new Load(workload, seed + part.number() - 1, scale, rate, itsSubscribers, part);
+        return new Load(workload, seed + part.number() - 1, scale, rate, pipeline, itsSubscribers, part);
     }
 
     /** The commit rate that goes with a scale. */

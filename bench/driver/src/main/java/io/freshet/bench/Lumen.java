@@ -91,7 +91,7 @@ public record Lumen(Run run, Commits traffic, Writers writers, Dispatchers dispa
         return new Lumen(
                 run,
                 traffic,
-                new Writers(run, traffic, gateways, load.rate()),
+                new Writers(run, traffic, gateways, load.rate(), load.pipeline()),
                 new Dispatchers(run, gateways, load.workload(), subscribers),
                 new Preparation(data.rowCount(), views.size(), subscribers, loadSeconds, fillSeconds));
     }

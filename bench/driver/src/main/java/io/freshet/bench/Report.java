@@ -126,6 +126,7 @@ public final class Report {
         report.values.put("seed", load.seed());
         report.values.put("scale", load.scale());
         report.values.put("rate", load.rate());
+        report.values.put("pipeline", load.pipeline());
         report.values.put("seconds", Math.round(run.meters().window().seconds()));
         report.values.put("wrong", run.findings().wrongCount());
         report.addCommits(run.meters());
@@ -255,6 +256,7 @@ public final class Report {
         values.put("seed", options.load().seed());
         values.put("scale", options.load().scale());
         values.put("rate", options.load().rate());
+        values.put("pipeline", options.load().pipeline());
         values.put("seconds", Math.round(seconds));
         values.put("replay_lag_ms", options.replayLag().toMillis());
         values.put("rows", preparation.rows());

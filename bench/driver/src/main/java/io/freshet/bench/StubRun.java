@@ -33,8 +33,8 @@ public final class StubRun {
         Run run = new Run(new Supervisor(), meters, new Findings(), history, load.copy(), false);
         Commits traffic = Commits.on(load.generate());
         try (Stub stub = new Stub(Math.ceilDiv(load.rate(), RATE_PER_STUB_LOOP));
-                Writers writers =
-                        new Writers(run, traffic, new Gateways(List.of(stub.endpoint()), Map.of()), load.rate())) {
+                Writers writers = new Writers(
+                        run, traffic, new Gateways(List.of(stub.endpoint()), Map.of()), load.rate(), load.pipeline())) {
             writers.start(new SplittableRandom(load.seed()));
             record(run, history, warmUp);
             meters.window().open();

@@ -1,7 +1,9 @@
 package io.freshet.source;
 
+import io.freshet.consensus.client.Requester;
 import io.freshet.consensus.write.Fate;
 import io.freshet.consensus.write.TransactionId;
+import io.freshet.core.SqlError;
 import io.freshet.runtime.Env;
 import io.freshet.source.client.PrimaryWriter;
 import java.time.Duration;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs serializable transactions on a source's primary. It finds the primary by itself and rides out a failover: what
@@ -22,6 +25,20 @@ public interface SourceWriter {
 
     /** Starts a transaction. This costs no round trip, so an autocommitted statement is {@code begin().commit(...)}. */
     Transaction begin();
+
+    /**
+     * Commits whole transactions of changes that return no rows, in this order, and in one round trip. The callback gets the results of the
+     * first, and of as many more as could follow at once. The others have not run, and never will. Errors are those of {@link Transaction}.
+     * Only the first can have one, but for 40003, which all then get. In that case some of the first may have been committed.
+     *
+     * @param client see {@link Transaction#askedBy}
+     * @return what does the work of {@link Transaction#cancel}
+     */
+    Consumer<SqlError> commitInOrder(
+            List<List<Operation.Change>> transactions,
+            @Nullable Requester client,
+            Prepare wish,
+            Consumer<List<TransactionResult>> callback);
 
     /**
      * Tells whether the source has committed a transaction. If it has not and {@code bars} is set, it never will. The answer is

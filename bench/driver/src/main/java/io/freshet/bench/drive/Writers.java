@@ -43,6 +43,10 @@ import org.jspecify.annotations.Nullable;
 /** Sends the traffic at a given rate, and goes on sending each commit until it is known to be saved. */
 public final class Writers implements AutoCloseable {
     private static final int RATE_PER_LOOP = 10_000;
+
+    /** With so many commits in each write, a loop takes twice as many. */
+    private static final int LONG_PIPELINE = 8;
+
     /** There are connections enough for every commit to take this long before any has to queue. */
     private static final double ROOM_SECONDS = 0.1;
 
@@ -70,6 +74,7 @@ public final class Writers implements AutoCloseable {
     private final SharedTraffic shared;
     private final Gateways gateways;
     private final int rate;
+    private final int pipeline;
     private final boolean toPostgres;
     private final ToLongBiFunction<PgConnection, Source> positionOfLastCommit;
     private final Loops loops;
@@ -80,21 +85,30 @@ public final class Writers implements AutoCloseable {
     private volatile String lastTrouble = "no error came";
     private volatile boolean stopping;
 
-    public Writers(Run run, Commits traffic, Gateways gateways, int rate) {
-        this(run, traffic, gateways, rate, Writers::reportedPosition);
+    public Writers(Run run, Commits traffic, Gateways gateways, int rate, int pipeline) {
+        this(run, traffic, gateways, rate, pipeline, Writers::reportedPosition);
     }
 
-    Writers(Run run, Commits traffic, Gateways gateways, int rate, ToLongBiFunction<PgConnection, Source> positions) {
+    Writers(
+            Run run,
+            Commits traffic,
+            Gateways gateways,
+            int rate,
+            int pipeline,
+            ToLongBiFunction<PgConnection, Source> positions) {
         this.run = run;
         this.traffic = traffic;
         this.shared = new SharedTraffic(traffic);
         this.gateways = gateways;
         this.rate = rate;
+        this.pipeline = pipeline;
         this.toPostgres = gateways.primaries() != null;
         this.positionOfLastCommit = positions;
         this.settler = new Settler(run, gateways, traffic.workload().sources());
         this.loops = LoopWatch.watched(
-                "writer", Math.ceilDiv(rate, RATE_PER_LOOP), run.meters().lateness());
+                "writer",
+                Math.ceilDiv(rate, pipeline < LONG_PIPELINE ? RATE_PER_LOOP : 2 * RATE_PER_LOOP),
+                run.meters().lateness());
     }
 
     public void start(SplittableRandom random) {
@@ -239,13 +253,19 @@ public final class Writers implements AutoCloseable {
             for (Source source : traffic.workload().sources()) {
                 Pool.Limits limits = gateways.limits(
                         run.copy(), connections(source, ROOM_SECONDS), connections(source, MOST_ROOM_SECONDS));
-                pools.put(source, new Pool(loop, gateways.forWriters(source), limits, run.supervisor()::fail));
+                pools.put(
+                        source,
+                        new Pool(
+                                loop,
+                                gateways.forWriters(source),
+                                limits.inPipelinesOf(pipeline),
+                                run.supervisor()::fail));
             }
         }
 
-        /** This loop's part of those that let each of the source's commits take so long. */
+        /** This loop's part of those that let each of the source's commits take so long, in pipelines that are half full. */
         private int connections(Source source, double seconds) {
-            double wanted = Math.min(rate * seconds, mostConnections()) * source.share();
+            double wanted = Math.min(rate * seconds / Math.ceilDiv(pipeline, 2), mostConnections()) * source.share();
             return Math.max(
                     4,
                     (int) (toPostgres ? Math.min(wanted, Primaries.MOST_CONNECTIONS) : wanted)
@@ -376,7 +396,6 @@ public final class Writers implements AutoCloseable {
             sentAt = Clock.now();
             run.meters().sendDelay().finished(due, sentAt);
             rowsChanged = 0;
-            commitBefore = connection.parameter(LAST_COMMIT);
             for (Change change : commit.changes()) {
                 List<Column> parameters = change.statement().parameters();
                 connection.execute(
@@ -386,6 +405,11 @@ public final class Writers implements AutoCloseable {
             }
             connection.sync();
             return true;
+        }
+
+        @Override
+        public void isNext(PgConnection connection) {
+            commitBefore = connection.parameter(LAST_COMMIT);
         }
 
         @Override

@@ -22,7 +22,7 @@ import java.util.function.IntFunction;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** One connection, with one request in flight at a time. All values travel as text. */
+/** One connection, whose requests are answered in turn. All values travel as text. */
 public final class PgConnection {
     /** What the server says. A buffer is valid only during the call. */
     public interface Listener {
@@ -66,6 +66,11 @@ public final class PgConnection {
     private final Scram scram;
     private final long openedAt = System.nanoTime();
     private boolean isLoggedIn;
+    private boolean isGathering;
+
+    /** How many of the requests that were gathered are unanswered. */
+    private int gathered;
+
     private int statementCount;
     private @Nullable ServerError error;
 
@@ -146,7 +151,29 @@ public final class PgConnection {
     }
 
     public void sync() {
-        out.begin('S').end().flush();
+        out.begin('S').end();
+        if (isGathering) {
+            gathered++;
+        } else {
+            out.flush();
+        }
+    }
+
+    /** Keeps the requests that {@link #sync} ends until {@link #sendGathered}. Call it only while none is unanswered. */
+    void gather() {
+        isGathering = true;
+    }
+
+    /** Whether a request prepares a statement. No other may follow it before its answer, since an error would make the server skip that. */
+    boolean isPreparing() {
+        return !unconfirmed.isEmpty();
+    }
+
+    void sendGathered() {
+        isGathering = false;
+        if (gathered > 0) {
+            out.flush();
+        }
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The listener hears of it.
@@ -171,7 +198,8 @@ public final class PgConnection {
 
     private void ready() {
         isLoggedIn = true;
-        while (!unconfirmed.isEmpty()) {
+        gathered = Math.max(0, gathered - 1);
+        while (gathered == 0 && !unconfirmed.isEmpty()) {
             statementNames.remove(unconfirmed.remove());
         }
         ServerError first = error;

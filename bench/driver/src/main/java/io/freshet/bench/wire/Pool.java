@@ -18,6 +18,9 @@ public final class Pool {
         /** Returns false if the job is no longer wanted, and has sent nothing. */
         boolean send(PgConnection connection);
 
+        /** What the connection hears from now on is this job's answer. */
+        default void isNext(PgConnection connection) {}
+
         default void dataRow(ByteBuf message) {}
 
         default void commandComplete(String tag) {}
@@ -33,8 +36,19 @@ public final class Pool {
      *
      * @param mostSize it grows up to this while jobs have to wait
      * @param timeout a connection whose job has had no answer for this long is given up
+     * @param pipeline how many jobs a connection sends at once. Fewer wait for more, but only briefly.
      */
-    public record Limits(int size, int mostSize, @Nullable Duration timeout) {}
+    public record Limits(int size, int mostSize, @Nullable Duration timeout, int pipeline) {
+        public Limits(int size, int mostSize, @Nullable Duration timeout) {
+            this(size, mostSize, timeout, 1);
+        }
+
+        public Limits inPipelinesOf(int jobs) {
+            return new Limits(size, mostSize, timeout, jobs);
+        }
+    }
+
+    private static final long LINGER_NANOS = Duration.ofMillis(5).toNanos();
 
     private static final long REVIEW_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -49,6 +63,11 @@ public final class Pool {
     private final Set<Member> members = new HashSet<>();
     private final Limits limits;
     private int size;
+    private boolean isLingering;
+
+    /** When a connection last took jobs, if it takes several. */
+    private long takenAt = System.nanoTime();
+
     private volatile boolean hasRoom;
 
     public Pool(EventLoop loop, List<Endpoint> servers, Limits limits, Consumer<Throwable> onBroken) {
@@ -66,11 +85,31 @@ public final class Pool {
 
     public void submit(Job job) {
         backlog.add(job);
-        Member member = idle.pollLast();
-        hasRoom = !idle.isEmpty();
-        if (member != null) {
-            member.takeNextJob();
+        dispatch(limits.pipeline);
+    }
+
+    /** Gives jobs to idle connections for as long as at least so many wait. */
+    private void dispatch(int least) {
+        while (backlog.size() >= least && !idle.isEmpty()) {
+            idle.removeLast().takeJobs();
         }
+        hasRoom = !idle.isEmpty();
+        if (hasRoom && !backlog.isEmpty() && !isLingering) {
+            isLingering = true;
+            linger(LINGER_NANOS);
+        }
+    }
+
+    private void linger(long nanos) {
+        Loops.later(loop, nanos, () -> {
+            long left = takenAt + LINGER_NANOS - System.nanoTime();
+            if (left > 0 && !backlog.isEmpty()) {
+                linger(left);
+            } else {
+                isLingering = false;
+                dispatch(1);
+            }
+        });
     }
 
     /** Whether a connection was idle just now. Any thread may ask. */
@@ -92,13 +131,13 @@ public final class Pool {
 
     private void review() {
         if (!backlog.isEmpty()
-                && members.stream().filter(member -> member.job != null).count() == size) {
+                && members.stream().filter(member -> !member.jobs.isEmpty()).count() == size) {
             grow(Math.min(Math.min(backlog.size(), Math.ceilDiv(size, GROWTH)), limits.mostSize - size));
         }
         if (limits.timeout != null) {
             long sentBefore = System.nanoTime() - limits.timeout.toNanos();
             members.stream()
-                    .filter(member -> member.job != null && member.sentAt - sentBefore < 0)
+                    .filter(member -> !member.jobs.isEmpty() && member.sentAt - sentBefore < 0)
                     .forEach(member -> member.connection.close());
         }
         Loops.later(loop, REVIEW_NANOS, this::review);
@@ -108,7 +147,7 @@ public final class Pool {
         private final int server;
         private final PgConnection connection;
         private final Backoff backoff;
-        private @Nullable Job job;
+        private final Deque<Job> jobs = new ArrayDeque<>(limits.pipeline);
         private long sentAt;
 
         Member(int server, Backoff backoff) {
@@ -117,40 +156,52 @@ public final class Pool {
             this.connection = PgConnection.open(loop, servers.get(this.server), this);
         }
 
-        void takeNextJob() {
-            do {
-                job = backlog.poll();
-            } while (job != null && !job.send(connection));
-            if (job == null) {
+        void takeJobs() {
+            connection.gather();
+            while (jobs.size() < limits.pipeline && !backlog.isEmpty() && !connection.isPreparing()) {
+                Job job = backlog.remove();
+                if (job.send(connection)) {
+                    jobs.add(job);
+                }
+            }
+            connection.sendGathered();
+            if (jobs.isEmpty()) {
                 idle.addLast(this);
-                hasRoom = true;
-            } else if (limits.timeout != null) {
+                return;
+            }
+            jobs.getFirst().isNext(connection);
+            if (limits.timeout != null || limits.pipeline > 1) {
                 sentAt = System.nanoTime();
+                takenAt = sentAt;
             }
         }
 
         @Override
         public void ready(@Nullable ServerError error) {
             backoff.reset();
-            Job finished = job;
-            job = null;
+            Job finished = jobs.poll();
             if (finished != null) {
                 finished.answered(connection, error);
             }
-            takeNextJob();
+            if (jobs.isEmpty()) {
+                idle.addLast(this);
+                dispatch(limits.pipeline);
+            } else {
+                jobs.getFirst().isNext(connection);
+            }
         }
 
         @Override
         public void dataRow(ByteBuf message) {
-            if (job != null) {
-                job.dataRow(message);
+            if (!jobs.isEmpty()) {
+                jobs.getFirst().dataRow(message);
             }
         }
 
         @Override
         public void commandComplete(String tag) {
-            if (job != null) {
-                job.commandComplete(tag);
+            if (!jobs.isEmpty()) {
+                jobs.getFirst().commandComplete(tag);
             }
         }
 
@@ -159,9 +210,7 @@ public final class Pool {
             members.remove(this);
             idle.remove(this);
             hasRoom = !idle.isEmpty();
-            if (job != null) {
-                job.lost();
-            }
+            jobs.forEach(Job::lost);
             Loops.later(loop, backoff.nextNanos(), () -> members.add(new Member(server + 1, backoff)));
         }
 

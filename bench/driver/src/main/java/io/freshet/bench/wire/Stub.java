@@ -67,6 +67,7 @@ public final class Stub implements AutoCloseable {
     private final class Session extends ByteToMessageDecoder {
         private final Outbox out;
         private boolean hasStarted;
+        private boolean hasAnswers;
         private String source = "";
 
         Session(Channel channel) {
@@ -92,6 +93,15 @@ public final class Stub implements AutoCloseable {
                 }
                 in.skipBytes(length);
             }
+        }
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+            if (hasAnswers) {
+                hasAnswers = false;
+                out.flush();
+            }
+            super.channelReadComplete(context);
         }
 
         @Override
@@ -122,7 +132,8 @@ public final class Stub implements AutoCloseable {
         }
 
         private void ready() {
-            out.begin('Z').bytes("I").end().flush();
+            out.begin('Z').bytes("I").end();
+            hasAnswers = true;
         }
     }
 }

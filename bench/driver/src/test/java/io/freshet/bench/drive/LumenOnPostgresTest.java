@@ -129,7 +129,7 @@ class LumenOnPostgresTest {
     private static void write(Run run, Traffic traffic, Gateways gateways) {
         Map<Source, Long> positions = new ConcurrentHashMap<>();
         try (Writers writers =
-                new Writers(run, traffic, gateways, RATE, (_, source) -> positions.merge(source, 1L, Long::sum))) {
+                new Writers(run, traffic, gateways, RATE, 1, (_, source) -> positions.merge(source, 1L, Long::sum))) {
             writers.start(new SplittableRandom(1));
             writers.send(traffic.renameHotCarrier());
             run.supervisor()

@@ -60,7 +60,8 @@ final class Exchange extends WriteRequest<WriterProtocol.Request, WriterProtocol
                 commits() ? transaction.id() : null,
                 transaction.patienceNanos(),
                 transaction.takesTurns(),
-                transaction.prepare());
+                transaction.prepare(),
+                null);
     }
 
     @Override

@@ -2,21 +2,27 @@ package io.freshet.source.client;
 
 import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.client.LeaderWriter;
+import io.freshet.consensus.client.Requester;
 import io.freshet.consensus.client.WriteRequest;
 import io.freshet.consensus.write.Fate;
 import io.freshet.consensus.write.Stamp;
 import io.freshet.consensus.write.TransactionId;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
+import io.freshet.source.Operation;
+import io.freshet.source.Prepare;
 import io.freshet.source.SourceWriter;
 import io.freshet.source.Transaction;
+import io.freshet.source.TransactionResult;
 import io.freshet.source.wire.WriterProtocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs transactions over a {@link LeaderWriter}'s sessions with the primary. */
 public final class PrimaryWriter implements SourceWriter {
@@ -46,6 +52,19 @@ public final class PrimaryWriter implements SourceWriter {
     @Override
     public Transaction begin() {
         return new RemoteTransaction(this, new History(env));
+    }
+
+    @Override
+    public Consumer<SqlError> commitInOrder(
+            List<List<Operation.Change>> transactions,
+            @Nullable Requester client,
+            Prepare wish,
+            Consumer<List<TransactionResult>> callback) {
+        Pipeline pipeline = new Pipeline(
+                this, ClusterVersion.spoken() >= 7 ? transactions : transactions.subList(0, 1), wish, callback);
+        pipeline.askedBy(client);
+        primary.send(pipeline);
+        return reason -> primary.cancel(pipeline, reason);
     }
 
     @Override
@@ -80,6 +99,11 @@ public final class PrimaryWriter implements SourceWriter {
             receiptBytes = 0;
             primary.tell(new WriterProtocol.Answered(primary.nextId(), primary.unansweredIds()));
         }
+    }
+
+    /** What a request says of this wish. */
+    static @Nullable Prepare toSend(Prepare wish) {
+        return wish == Prepare.DEFAULT || ClusterVersion.spoken() < 7 ? null : wish;
     }
 
     long newNumber() {

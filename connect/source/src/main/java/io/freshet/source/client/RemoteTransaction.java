@@ -2,7 +2,6 @@ package io.freshet.source.client;
 
 import io.freshet.consensus.client.Requester;
 import io.freshet.consensus.write.TransactionId;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.source.Operation;
@@ -101,7 +100,7 @@ final class RemoteTransaction implements Transaction {
 
     @Override
     public void prepare(Prepare wish) {
-        prepare = wish == Prepare.DEFAULT || ClusterVersion.spoken() < 7 ? null : wish;
+        prepare = PrimaryWriter.toSend(wish);
     }
 
     @Override

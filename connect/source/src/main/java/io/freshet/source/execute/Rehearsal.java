@@ -76,7 +76,16 @@ public final class Rehearsal {
         }
         Codec<WriterProtocol.Request> codec = WriterProtocol.PROTOCOL.requests();
         return (WriterProtocol.Run) codec.decode(codec.encode(new WriterProtocol.Run(
-                new Stamp(0, 0, Stamp.Attempt.FIRST), 0, 0, steps, WriterProtocol.Then.COMMIT, null, 0, false, null)));
+                new Stamp(0, 0, Stamp.Attempt.FIRST),
+                0,
+                0,
+                steps,
+                WriterProtocol.Then.COMMIT,
+                null,
+                0,
+                false,
+                null,
+                null)));
     }
 
     private static List<Write> writes() {
@@ -98,6 +107,6 @@ public final class Rehearsal {
             net.nextPage((table, key, oldRow, newRow) -> Changes.append(changes, table, key, oldRow, newRow));
         }
         Changes.of(changes.toBytes()).forEach(database::write);
-        WriterProtocol.PROTOCOL.replies().encode(new WriterProtocol.Done(0, job.effects(), 1, false, null));
+        WriterProtocol.PROTOCOL.replies().encode(new WriterProtocol.Done(0, job.effects(), 1, false, null, null));
     }
 }

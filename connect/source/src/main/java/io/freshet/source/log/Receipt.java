@@ -1,6 +1,7 @@
 package io.freshet.source.log;
 
 import io.freshet.consensus.write.TransactionId;
+import io.freshet.core.codec.Since;
 import io.freshet.source.TransactionResult;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param effects what the request's operations did, or null if that was too big to keep
  * @param known the id that the client knows the transaction by, if it has asked for one
  * @param restarts the serial numbers that the commit has set back, if any. They are here so that they take effect with it
+ * @param positions if given, it is for a pipeline's transactions so far, which took these. A later one for the request replaces it
  */
 public record Receipt(
         long writer,
@@ -19,12 +21,22 @@ public record Receipt(
         long answeredBelow,
         @Nullable List<TransactionResult.Effect> effects,
         @Nullable TransactionId known,
-        @Nullable List<LastNumber> restarts) {
+        @Nullable List<LastNumber> restarts,
+        @Since(7) long @Nullable [] positions) {
     private static final int BYTES_PER_RECEIPT = 160;
     private static final int BYTES_PER_EFFECT = 32;
 
     public Receipt withoutEffects() {
-        return new Receipt(writer, request, answeredBelow, null, known, restarts);
+        return new Receipt(writer, request, answeredBelow, null, known, restarts, positions);
+    }
+
+    /** The last position that it covers, in an entry whose earlier receipts reach this far. */
+    public long lastPositionAfter(long previous) {
+        long last = previous + 1;
+        for (int i = 0; positions != null && i < positions.length; i++) {
+            last = Math.max(last, positions[i]);
+        }
+        return last;
     }
 
     /** About the size of a receipt that has these effects. */

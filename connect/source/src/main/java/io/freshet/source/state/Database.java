@@ -264,7 +264,8 @@ public final class Database implements MapOwner {
     private void issue(List<Receipt> issued) {
         long position = point.head();
         for (Receipt receipt : issued) {
-            addReceipt(new Receipts.Issued(receipt, ++position));
+            position = receipt.lastPositionAfter(position);
+            addReceipt(new Receipts.Issued(receipt, position));
         }
     }
 

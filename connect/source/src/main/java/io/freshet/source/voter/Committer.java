@@ -125,6 +125,38 @@ final class Committer {
         return true;
     }
 
+    /**
+     * Commits one transaction of a pipeline, and doesn't answer. It does nothing, and returns false, if the transaction would need an
+     * answer or an entry of its own, or the guard objects.
+     */
+    boolean commitPiped(Submission submission, Job job, Guard guard, PipedCommits piped) {
+        Workspace workspace = job.workspace();
+        List<LastNumber> numbers = workspace.lastNumbers();
+        if (!workspace.fences().isEmpty() || job.returnedBytes() > 0 || refusalOf(submission, job) != null) {
+            return false;
+        }
+        changes.clear();
+        append(workspace.changes(), changes);
+        for (LastNumber last : numbers) {
+            if (last.restarted() || changes.length() == 0) {
+                return false;
+            }
+        }
+        if (!guard.allows(submission, other -> touches(other, List.of(), numbers))) {
+            return false;
+        }
+        defineTables(workspace);
+        if (changes.length() == 0) {
+            piped.add(job.effects(), TransactionResult.NO_POSITION);
+        } else {
+            useNumbers(numbers);
+            new Changes(changes.data(), 0, changes.length()).forEach(this::write);
+            piped.add(job.effects(), proposer.head() + 1);
+            proposer.appendPiped(changes, piped);
+        }
+        return true;
+    }
+
     /** Whether the {@link #changes}, or the rest of their commit, could alter anything that a workspace has read or written. */
     private boolean touches(Workspace other, List<TableDef> fences, List<LastNumber> numbers) {
         return other.isTouchedBy(new Changes(changes.data(), 0, changes.length()))
@@ -138,12 +170,7 @@ final class Committer {
     /** Logs a commit's fences and serial numbers around the entry that {@code log} gives it, all in this turn. */
     void place(Submission submission, Job job, Consumer<Receipt> log) {
         List<LastNumber> numbers = job.workspace().lastNumbers();
-        for (LastNumber last : numbers) {
-            kept.onNumbersUsed(last.table());
-            if (!last.restarted()) {
-                definitions.useNumbers(last.table(), last.number());
-            }
-        }
+        useNumbers(numbers);
         List<TableDef> fences = fencesOf(job.workspace());
         fences.forEach(definitions::fence);
         if (!fences.isEmpty()) {
@@ -158,6 +185,15 @@ final class Committer {
         for (LastNumber last : numbers) {
             if (last.restarted()) {
                 definitions.restartNumbers(last.table(), last.number());
+            }
+        }
+    }
+
+    private void useNumbers(List<LastNumber> numbers) {
+        for (LastNumber last : numbers) {
+            kept.onNumbersUsed(last.table());
+            if (!last.restarted()) {
+                definitions.useNumbers(last.table(), last.number());
             }
         }
     }

@@ -44,6 +44,9 @@ final class Proposer {
     /** The changes of each batch that has been proposed but not applied. */
     private final Deque<byte[]> uncommitted = new ArrayDeque<>();
 
+    /** The pipeline that the last of {@link #ends} belongs to, if any. Its receipt is not yet among the others. */
+    private @Nullable PipedCommits piped;
+
     private @Nullable Long completes;
     private @Nullable Long lands;
     private long receiptBytes;
@@ -81,14 +84,43 @@ final class Proposer {
 
     /** Gives the next position to a transaction whose changes the caller has made in the tables. */
     long append(RowBuilder transaction, @Nullable Receipt receipt) {
+        beginRequest();
+        if (receipt != null) {
+            addReceipt(receipt);
+        }
+        return gather(transaction);
+    }
+
+    /** Likewise for the latest transaction of a pipeline. Those of them that share an entry share a receipt. */
+    void appendPiped(RowBuilder transaction, PipedCommits commits) {
+        if (!commits.equals(piped)) {
+            beginRequest();
+            piped = commits;
+        }
+        gather(transaction);
+    }
+
+    private void beginRequest() {
+        endPiped();
         // One that comes while another is unanswered is not that one's client's.
         ticks.note(ends.isEmpty() && uncommitted.isEmpty() ? 0 : head + 1);
+    }
+
+    private void endPiped() {
+        if (piped != null) {
+            addReceipt(piped.receipt());
+            piped = null;
+        }
+    }
+
+    private void addReceipt(Receipt receipt) {
+        receipts.add(receipt);
+        receiptBytes += Receipt.byteSize(receipt.effects());
+    }
+
+    private long gather(RowBuilder transaction) {
         changes.addEncoded(transaction.data(), 0, transaction.length());
         ends.add(changes.length());
-        if (receipt != null) {
-            receipts.add(receipt);
-            receiptBytes += Receipt.byteSize(receipt.effects());
-        }
         head++;
         if (changes.length() + receiptBytes >= MAX_BATCH_BYTES) {
             flush();
@@ -221,6 +253,7 @@ final class Proposer {
             });
             return;
         }
+        endPiped();
         long flushedNanos = env.nanoTime();
         LogEntry.Commits batch =
                 new LogEntry.Commits(ends.toIntArray(), changes.toBytes(), List.copyOf(receipts), completes, lands);
@@ -245,7 +278,7 @@ final class Proposer {
         if (!ends.isEmpty()) {
             return busyIntervalNanos;
         }
-        return batch.ends().length > 1 ? busyIntervalNanos / 2 : 0;
+        return batch.receipts().size() > 1 ? busyIntervalNanos / 2 : 0;
     }
 
     private void confirm(long confirmedRound) {

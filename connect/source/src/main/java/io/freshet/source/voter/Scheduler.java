@@ -61,6 +61,7 @@ final class Scheduler {
     private final Preparations preparations;
     private final PiecePace pace;
     private final Lane lane;
+    private final Pipelines pipelines;
     private final Archiver archiver;
     private final TimeSlice slice;
     private List<Submission> parked = new ArrayList<>();
@@ -119,6 +120,7 @@ final class Scheduler {
                 new PrimaryParts(context, proposer, committer, kept, preparations, pace, roomForRows),
                 this::holdBeforeLane,
                 this::retry);
+        this.pipelines = new Pipelines(context, proposer, committer, fences, preparations, lane::allowsAtOnce);
         this.archiver = new Archiver(env, database, proposer, definitions, lane::isCommitting);
     }
 
@@ -323,7 +325,8 @@ final class Scheduler {
 
     private void runAtOnce(Submission submission) {
         Job job = new Job(new Workspace(context, false), submission.calls());
-        boolean ended = job.advance(new Turn(Turn.Kind.ONLY));
+        Turn turn = new Turn(Turn.Kind.ONLY);
+        boolean ended = job.advance(turn);
         SqlError error = job.error();
         // On its way into the lane, a request waits for the room that others hold.
         if (!ended || (error != null && error.state() == SqlState.OUT_OF_MEMORY)) {
@@ -334,16 +337,16 @@ final class Scheduler {
             } else if (!job.workspace().isSmall() || preparations.isWanted(submission, job.workspace())) {
                 lane.add(submission);
             } else {
-                commitAtOnce(submission, job);
+                commitAtOnce(submission, job, turn);
             }
         }
     }
 
-    private void commitAtOnce(Submission submission, Job job) {
+    private void commitAtOnce(Submission submission, Job job, Turn turn) {
         Permit verdict = committer.clear(submission, retryParked);
         if (verdict == Permit.PENDING) {
             parked.add(submission);
-        } else if (verdict == Permit.GRANTED) {
+        } else if (verdict == Permit.GRANTED && !pipelines.commit(submission, job, turn)) {
             committer.commit(submission, job, lane);
         }
     }
@@ -361,7 +364,7 @@ final class Scheduler {
         }
         proposer.whenAcknowledged(() -> {
             if (issued != null && issued.receipt().effects() != null) {
-                submission.succeed(issued.receipt().effects(), issued.position());
+                submission.succeed(issued.receipt(), issued.position());
             } else {
                 submission.fail(List.of(), issued == null ? RECEIPTS_LOST : RESULT_LOST);
             }

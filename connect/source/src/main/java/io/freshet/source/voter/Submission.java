@@ -1,6 +1,7 @@
 package io.freshet.source.voter;
 
 import io.freshet.consensus.write.Stamp;
+import io.freshet.core.Check;
 import io.freshet.core.SqlError;
 import io.freshet.source.TransactionResult;
 import io.freshet.source.execute.Job;
@@ -15,9 +16,15 @@ import java.util.function.LongPredicate;
 /**
  * A writer's request, with its statements looked up.
  *
+ * @param followers the statements of its pipeline's later transactions
  * @param arrival its place among this leadership's requests
  */
-record Submission(WriterSession session, WriterProtocol.Run run, List<Job.Call> calls, long arrival) {
+record Submission(
+        WriterSession session,
+        WriterProtocol.Run run,
+        List<Job.Call> calls,
+        List<List<Job.Call>> followers,
+        long arrival) {
     private static final long MAX_RECEIPT_BYTES = 256 << 10;
 
     /** Names one transaction among those of all sessions. */
@@ -27,10 +34,24 @@ record Submission(WriterSession session, WriterProtocol.Run run, List<Job.Call> 
         return new Owner(session, run.transaction());
     }
 
+    /** One of its followers, as a request by itself. */
+    Submission follower(int index) {
+        return new Submission(session, run, followers.get(index), List.of(), arrival);
+    }
+
     /** The size of the values and statements that came with it. */
     long byteSize() {
+        long bytes = byteSize(calls);
+        for (List<Job.Call> follower : followers) {
+            bytes += byteSize(follower);
+        }
+        return bytes;
+    }
+
+    private static long byteSize(List<Job.Call> calls) {
         long bytes = 0;
-        for (WriterProtocol.Step step : run.steps()) {
+        for (Job.Call call : calls) {
+            WriterProtocol.Step step = call.step();
             bytes += step.parameters().length
                     + (step.template() == null ? 0L : step.template().byteSize())
                     + (step.rows() == null ? 0L : step.rows().byteSize());
@@ -103,15 +124,22 @@ record Submission(WriterSession session, WriterProtocol.Run run, List<Job.Call> 
                 run.stamp().answeredBelow(),
                 small ? effects : null,
                 run.known(),
-                restarts.isEmpty() ? null : restarts);
+                restarts.isEmpty() ? null : restarts,
+                null);
     }
 
     void succeed(List<TransactionResult.Effect> effects, long position) {
-        session.send(new WriterProtocol.Done(run.id(), effects, position, false, null));
+        session.send(new WriterProtocol.Done(run.id(), effects, position, false, null, null));
+    }
+
+    /** Answers with all that a receipt covers, the last of which has this position. */
+    void succeed(Receipt receipt, long position) {
+        List<TransactionResult.Effect> effects = Check.notNull(receipt.effects(), "a receipt's effects");
+        session.send(new WriterProtocol.Done(run.id(), effects, position, false, null, receipt.positions()));
     }
 
     void answerOpen(List<TransactionResult.Effect> effects, boolean kept, long heldAt) {
-        session.send(new WriterProtocol.Done(run.id(), effects, TransactionResult.NO_POSITION, kept, heldAt));
+        session.send(new WriterProtocol.Done(run.id(), effects, TransactionResult.NO_POSITION, kept, heldAt, null));
     }
 
     void refuse() {

@@ -76,7 +76,7 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
                 scheduler.decide(decide, fate -> send(new WriterProtocol.Decided(decide.id(), fate)));
             case WriterProtocol.Tied tied -> scheduler.noteTied(tied);
             case WriterProtocol.Run run ->
-                submit(new Submission(this, run, resolve(run.steps()), scheduler.nextArrival()));
+                submit(new Submission(this, run, resolve(run.steps()), resolveFollowers(run), scheduler.nextArrival()));
             case WriterProtocol.Answered answered -> scheduler.dropReceipts(writer(), answered);
             case WriterProtocol.Forget forget ->
                 scheduler.forget(new Submission.Owner(this, forget.transaction())::equals);
@@ -127,7 +127,12 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
             case WriterProtocol.Done done
             when TransactionResult.rowBytes(done.effects()) > maxBytes ->
                 bulk.add(new WriterProtocol.Done(
-                        done.id(), queueRows(done.id(), done.effects()), done.position(), done.kept(), done.heldAt()));
+                        done.id(),
+                        queueRows(done.id(), done.effects()),
+                        done.position(),
+                        done.kept(),
+                        done.heldAt(),
+                        done.positions()));
             case WriterProtocol.Failed failed
             when TransactionResult.rowBytes(failed.effects()) > maxBytes ->
                 bulk.add(new WriterProtocol.Failed(
@@ -153,6 +158,18 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
             returned.release(part.rows().byteSize());
         }
         return bulk.removeFirst();
+    }
+
+    /** All are looked up, even if they never run, since they may fill slots. */
+    private List<List<Job.Call>> resolveFollowers(WriterProtocol.Run run) {
+        if (run.followers() == null) {
+            return List.of();
+        }
+        List<List<Job.Call>> followers = new ArrayList<>(run.followers().size());
+        for (WriterProtocol.Follower follower : run.followers()) {
+            followers.add(resolve(follower.steps()));
+        }
+        return followers;
     }
 
     private List<Job.Call> resolve(List<WriterProtocol.Step> steps) {

@@ -48,6 +48,7 @@ public final class WriterProtocol {
      * @param known the id that the client knows the transaction by, if this commits it and the client has asked for one
      * @param patienceNanos how long other commits wait for the workspace that is kept, or 0 if they spoil it
      * @param takesTurns whether it waits for others that insist before it starts to
+     * @param followers whole transactions to commit after this one, in order, for as long as each can be at once
      */
     @Tag(1)
     public record Run(
@@ -59,12 +60,16 @@ public final class WriterProtocol {
             @Nullable TransactionId known,
             long patienceNanos,
             boolean takesTurns,
-            @Since(7) @Nullable Prepare prepare)
+            @Since(7) @Nullable Prepare prepare,
+            @Since(7) @Nullable List<Follower> followers)
             implements Request {
         public long id() {
             return stamp.id();
         }
     }
+
+    /** A later transaction of a {@link Run}'s pipeline. */
+    public record Follower(List<Step> steps) {}
 
     /** Asks for the {@link Decided} fate of a transaction, which with {@code bars} can't commit here afterwards. */
     @Tag(2)
@@ -192,6 +197,7 @@ public final class WriterProtocol {
      * @param effects those of the steps that had no expectation
      * @param kept whether the primary keeps the workspace
      * @param heldAt for an open transaction, a position at which all its answers so far held
+     * @param positions if given, those of the transactions of a pipeline that were committed. The effects are theirs in turn.
      */
     @Tag(2)
     public record Done(
@@ -199,7 +205,9 @@ public final class WriterProtocol {
             List<TransactionResult.Effect> effects,
             long position,
             boolean kept,
-            @Nullable Long heldAt) implements Reply {}
+            @Nullable Long heldAt,
+            @Since(7) long @Nullable [] positions)
+            implements Reply {}
 
     /** The transaction has ended. The effects are those before the step that failed. */
     @Tag(3)

@@ -23,11 +23,11 @@ class ReceiptsTest {
         receipts.load(
                 LongStream.rangeClosed(1, count)
                         .mapToObj(request ->
-                                new Receipts.Issued(new Receipt(7, request, 1, effects, null, null), request))
+                                new Receipts.Issued(new Receipt(7, request, 1, effects, null, null, null), request))
                         .toList(),
                 null);
 
-        assertThat(receipts.find(7, 1)).isEqualTo(new Receipts.Issued(new Receipt(7, 1, 1, null, null, null), 1));
+        assertThat(receipts.find(7, 1)).isEqualTo(new Receipts.Issued(new Receipt(7, 1, 1, null, null, null, null), 1));
         assertThat(receipts.all().getLast().receipt().effects()).isEqualTo(effects);
         assertThat(receipts.all()).hasSize((int) count);
     }

@@ -11,6 +11,7 @@ import picocli.CommandLine.Option;
 /** How much of a workload to run. */
 final class LoadOptions {
     private static final double MAX_SCALE = 100;
+    private static final int MAX_PIPELINE = 1000;
     private static final int MAX_RATE = 1_000_000;
 
     @Option(names = "--scale", paramLabel = "F", description = "Multiplies rows, commit rate and dispatchers.")
@@ -18,6 +19,12 @@ final class LoadOptions {
 
     @Option(names = "--rate", paramLabel = "R", description = "Commits a second, in place of 40,000 times the scale.")
     private @Nullable Integer rate;
+
+    @Option(
+            names = "--pipeline",
+            paramLabel = "N",
+            description = "Send up to N commits on a connection at once, each its own transaction.")
+    private int pipeline = 1;
 
     @Option(
             names = "--seed",
@@ -30,6 +37,7 @@ final class LoadOptions {
         require(chosenScale > 0 && chosenScale <= MAX_SCALE, "--scale must be above 0 and at most " + (int) MAX_SCALE);
         int chosenRate = rate == null ? Load.usualRate(workload, chosenScale) : rate;
         require(chosenRate > 0 && chosenRate <= MAX_RATE, "the rate must be from 1 to " + MAX_RATE);
-        return new Load(workload, seed, chosenScale, chosenRate);
+        require(pipeline > 0 && pipeline <= MAX_PIPELINE, "--pipeline must be from 1 to " + MAX_PIPELINE);
+        return new Load(workload, seed, chosenScale, chosenRate).inPipelinesOf(pipeline);
     }
 }

@@ -66,6 +66,9 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
     /** After an error in the extended protocol, everything up to the next Sync is ignored. */
     private boolean skipping;
 
+    /** Whether the last message that was served ended a transaction, so that the next is none that has to be run again. */
+    private boolean followsAnswer;
+
     private boolean gone;
     private volatile boolean terminated;
     private @Nullable SqlServer destination;
@@ -196,6 +199,11 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
         if (terminated) {
             throw TERMINATED.toException();
         }
+        boolean mayBeQuick = followsAnswer && isAtRest();
+        followsAnswer = false;
+        if (mayBeQuick && quick.tryStart()) {
+            return Futures.againAfter(session.inbox.await(life));
+        }
         Frontend.Request request = session.inbox.poll();
         if (request != null && session.habit.endsReading(request) && wantsToMove()) {
             session.inbox.putBack(List.of(request));
@@ -262,7 +270,7 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
             case Frontend.Sync _ -> {
                 skipping = false;
                 yield session.step(session.transactions::sync).thenApply(done -> {
-                    session.readyForQuery();
+                    answer();
                     return done;
                 });
             }
@@ -292,13 +300,18 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
                     session.cluster.meters().errors().increment();
                     session.transactions.abort();
                     if (endsWithReady) {
-                        session.readyForQuery();
+                        answer();
                     } else {
                         skipping = true;
                         session.output.flush();
                     }
                     return Done.DONE;
                 });
+    }
+
+    private void answer() {
+        session.readyForQuery();
+        followsAnswer = true;
     }
 
     private void report(Backend.Severity severity, Throwable failure) {

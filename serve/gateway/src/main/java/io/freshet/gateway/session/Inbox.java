@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Inbox {
     private static final long CAPACITY_BYTES = 2 << 20;
     private static final int MESSAGE_OVERHEAD = 64;
+    private static final long FRAME_BYTES = 13;
 
     /** Less than any receive window, and more than a few statements. */
     static final long BACKLOG_BYTES = 4 << 10;
@@ -31,6 +32,10 @@ final class Inbox {
     private final Claim memory = new Claim();
     private final LastSeen lastSeen;
     private long bytes;
+
+    /** At least what the messages took on the wire. */
+    private long sentBytes;
+
     private int syncs;
     private long bytesEver;
     private long arrivedNanos;
@@ -120,13 +125,20 @@ final class Inbox {
         return request;
     }
 
+    /** Takes so many messages that have been looked at. */
+    void skip(int messages) {
+        for (int i = 0; i < messages; i++) {
+            var _ = poll();
+        }
+    }
+
     void close() {
         memory.close();
     }
 
     /** Whether the client may have sent more than has arrived, so that its close could be waiting behind that. */
     boolean mayHideAClose() {
-        return bytes >= BACKLOG_BYTES || decoder.hasBufferedInput();
+        return sentBytes >= BACKLOG_BYTES || decoder.hasBufferedInput();
     }
 
     /** See {@link Presence.Line#backlogBytes}. */
@@ -135,7 +147,9 @@ final class Inbox {
     }
 
     private void count(Frontend.Request request, int copies) {
-        bytes += copies * weight(request);
+        long weight = weight(request);
+        bytes += copies * weight;
+        sentBytes += copies * (weight - MESSAGE_OVERHEAD + framingOf(request));
         syncs += request instanceof Frontend.Sync ? copies : 0;
     }
 
@@ -180,6 +194,18 @@ final class Inbox {
                     case Frontend.Bind bind -> valueBytes(bind);
                     default -> 0;
                 };
+    }
+
+    /** At least the size of what a message has on the wire, besides its text or values. */
+    private static long framingOf(Frontend.Request request) {
+        return switch (request) {
+            case Frontend.Bind bind ->
+                FRAME_BYTES + bind.portal().length() + bind.statement().length();
+            case Frontend.Execute execute -> FRAME_BYTES + execute.portal().length();
+            case Frontend.Describe describe -> FRAME_BYTES + describe.name().length();
+            case Frontend.Sync _ -> FRAME_BYTES;
+            default -> MESSAGE_OVERHEAD;
+        };
     }
 
     private static long valueBytes(Frontend.Bind bind) {

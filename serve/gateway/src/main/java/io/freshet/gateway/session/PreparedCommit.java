@@ -2,53 +2,47 @@ package io.freshet.gateway.session;
 
 import io.freshet.core.Check;
 import io.freshet.core.SqlError;
-import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.core.row.Allowance;
-import io.freshet.core.row.Effort;
-import io.freshet.expr.SqlType;
-import io.freshet.expr.eval.Bindings;
+import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.limit.Pace;
-import io.freshet.gateway.query.Constants;
-import io.freshet.gateway.statement.CachedStatement;
-import io.freshet.gateway.statement.Planned;
-import io.freshet.gateway.statement.Statements;
 import io.freshet.gateway.transaction.Refusals;
-import io.freshet.gateway.transaction.Transaction;
-import io.freshet.gateway.wire.Backend;
 import io.freshet.gateway.wire.Frontend;
 import io.freshet.plan.Catalog;
-import io.freshet.plan.Write;
 import io.freshet.runtime.Timer;
 import io.freshet.source.Operation;
 import io.freshet.source.TransactionResult;
-import io.freshet.source.TransactionResult.Effect;
-import io.freshet.sql.bound.Bound;
-import io.netty.buffer.ByteBuf;
-import it.unimi.dsi.fastutil.booleans.BooleanArrayList;
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The short path for a whole transaction of prepared writes that arrives in one piece: Bind, perhaps Describe, and Execute for
- * each, and then Sync. It needs no portal, transaction or future. It decides nothing by itself. Whatever one of the ordinary
- * path's checks refuses is left to that path untouched, and so is a commit that would have to be run again.
+ * The short path for transactions of {@link PreparedWrites} that have arrived whole. Those that follow each other and write to one source
+ * travel together, and are answered in one write. It needs no portal, transaction or future. It decides nothing by itself. Whatever one of the
+ * ordinary path's checks refuses is left to that path untouched, and so is a commit that would have to be run again.
  */
 final class PreparedCommit {
+    private static final int MOST_TOGETHER = 128;
+
+    /** What a source hasn't run is sent again, so fewer go together while it keeps stopping early. */
+    private static final int LEAST_TOGETHER = 8;
+
+    private record Failure(PreparedWrites writes, TransactionResult.Failed result) {}
+
     private final Session session;
     private final Cluster cluster;
     private final BooleanConsumer onEnd;
+    private final Queue<Failure> failures = new ArrayDeque<>(1);
+    private int together = MOST_TOGETHER;
     private boolean running;
-    private @Nullable SqlError failure;
 
-    /** @param onEnd hears whether the client has been answered. If not, there is a failure to take or messages to serve. */
+    /** @param onEnd hears whether the client has been answered. If not, there are failures to take or messages to serve. */
     PreparedCommit(Session session, BooleanConsumer onEnd) {
         this.session = session;
         this.cluster = session.cluster;
@@ -59,192 +53,166 @@ final class PreparedCommit {
         return running;
     }
 
-    /** The error that the client has yet to be told, for a transaction whose Sync has been taken. */
+    /** The next error that the client has yet to be told, for a transaction whose Sync has been taken. It writes the replies before that. */
     @Nullable
     SqlError takeFailure() {
-        SqlError taken = failure;
-        failure = null;
-        return taken;
+        Failure failure = failures.poll();
+        if (failure == null) {
+            return null;
+        }
+        PreparedWrites writes = failure.writes;
+        // The last statement's reply would stand for the commit.
+        int complete = Math.min(failure.result.effects().size(), writes.changes.size() - 1);
+        writes.answer(failure.result.effects(), complete);
+        writes.answerBind(complete);
+        return writes.mayReadItsTables() ? failure.result.error() : Refusals.withoutRows(failure.result.error());
     }
 
-    /** Takes the next transaction from the inbox of a session that is at rest, unless it is of another kind. */
+    /** Takes the next transactions from the inbox of a session that is at rest, unless the first is of another kind. */
     boolean tryStart() {
-        if (!session.inbox.hasSync() || !session.inbox.nextIsBind() || !session.presence.isEvident()) {
+        if (!session.inbox.hasSync() || !session.inbox.nextIsBind()) {
             return false;
         }
-        Commit commit = new Commit();
-        try {
-            if (!new Effort().ifLight(() -> Allowance.within(commit::gather)).orElse(false)) {
-                return false;
-            }
-        } catch (SqlException | StackOverflowError _) {
+        Catalog catalog = cluster.catalog();
+        List<PreparedWrites> transactions = gather(catalog);
+        if (transactions.isEmpty()) {
             return false;
         }
-        commit.send();
+        new Commit(catalog, transactions).start();
         return true;
     }
 
+    private List<PreparedWrites> gather(Catalog catalog) {
+        List<PreparedWrites> transactions = new ArrayList<>(1);
+        Iterator<Frontend.Request> ahead = session.inbox.lookAhead();
+        long nowMicros = cluster.env().wallMicros();
+        long bytes = 0;
+        while (ahead.hasNext() && transactions.size() < together && bytes < PreparedWrites.MOST_BYTES) {
+            // No two of a session's transactions have the same now().
+            PreparedWrites next = PreparedWrites.read(session, catalog, nowMicros++, ahead);
+            if (next == null
+                    || (!transactions.isEmpty()
+                            && !next.source().equals(transactions.getFirst().source()))) {
+                break;
+            }
+            transactions.add(next);
+            bytes += next.bytes();
+        }
+        return transactions;
+    }
+
     private final class Commit {
-        private final Catalog catalog = cluster.catalog();
-        private final long nowMicros = cluster.env().wallMicros();
-        private final List<Frontend.Request> requests = new ArrayList<>(4);
-        private final List<Operation.Change> changes = new ArrayList<>(2);
-        private final BooleanArrayList described = new BooleanArrayList(2);
-        private String text = "";
+        private final Catalog catalog;
+        private final List<PreparedWrites> transactions;
+        private final String source;
+        private final long startNanos = cluster.env().nanoTime();
+        private final Job job = session.begin();
+        private final Timer limit = session.limit(job, session.settings.statementTimeoutMillis());
 
-        /** Reads up to the Sync, with no effect on the session. */
-        boolean gather() {
-            Iterator<Frontend.Request> ahead = session.inbox.lookAhead();
-            while (next(ahead) instanceof Frontend.Bind bind) {
-                Frontend.Request following = next(ahead);
-                boolean describes = following instanceof Frontend.Describe(Frontend.Target target, String name)
-                        && target == Frontend.Target.PORTAL
-                        && name.isEmpty();
-                described.add(describes);
-                if (!((describes ? next(ahead) : following) instanceof Frontend.Execute execute)
-                        || !execute.portal().isEmpty()
-                        || !bind.portal().isEmpty()
-                        || !add(bind)) {
-                    return false;
-                }
-            }
-            if (!(requests.getLast() instanceof Frontend.Sync)) {
-                return false;
-            }
-            Pace pace = cluster.pace(source());
-            return !pace.isLimited()
-                    || changes.stream()
-                            .noneMatch(
-                                    change -> pace.slows(change.write().table().id()));
+        Commit(Catalog catalog, List<PreparedWrites> transactions) {
+            this.catalog = catalog;
+            this.transactions = transactions;
+            this.source = transactions.getFirst().source();
         }
 
-        private Frontend.Request next(Iterator<Frontend.Request> ahead) {
-            requests.add(ahead.next());
-            return requests.getLast();
-        }
-
-        private boolean add(Frontend.Bind bind) {
-            PreparedStatement prepared = session.prepared.get(bind.statement());
-            CachedStatement statement = prepared.statement();
-            String zone = session.settings.zone();
-            Planned planned = statement == null
-                    ? null
-                    : Statements.readyPlan(statement, catalog, session.caller.user(), session.settings);
-            List<SqlType> types = prepared.shape().parameters();
-            if (planned == null
-                    || !(planned.prepared().statement() instanceof Bound.Modify modify)
-                    || modify.writes().size() != 1
-                    || modify.writes().getFirst() instanceof Write.Truncate
-                    || !modify.returned().isEmpty()
-                    || !planned.prepared().sessionCalls().isEmpty()
-                    || planned.prepared().lookups().inlines()
-                    || !session.cluster.isSettled(session.searchOf(planned))
-                    || !planned.shape().parameters().equals(types)
-                    || prepared.shape().takesAnEnum()
-                    || bind.values().size() != types.size()
-                    || !bind.parameterFormats().fits(types.size())) {
-                return false;
-            }
-            text = Check.notNull(statement, "the statement").text();
-            Write write = modify.writes().getFirst();
-            Transaction.checkWrite(session.settings.readOnlyByDefault(), write.table(), Writes.command(write), catalog);
-            Bindings bindings = new Bindings(ExtendedProtocol.decode(bind, types, zone), nowMicros);
-            changes.add(new Operation.Change(write, Constants.encode(bindings), nowMicros));
-            return write.table().source().equals(source());
-        }
-
-        private String source() {
-            return changes.getFirst().write().table().source();
-        }
-
-        void send() {
-            for (int i = 0; i < requests.size(); i++) {
-                var _ = session.inbox.poll();
-            }
+        void start() {
             running = true;
-            session.caller.activity().begin(text, nowMicros);
+            session.caller.activity().begin(transactions.getFirst().text(), transactions.getFirst().nowMicros);
             session.rerun.forget();
-            session.habit.noteWrite();
-            cluster.meters().preparedCommits().increment();
-            session.presence.setCommitting(true);
-            Job job = session.begin();
-            Timer limit = session.limit(job, session.settings.statementTimeoutMillis());
-            long start = cluster.env().nanoTime();
-            io.freshet.source.Transaction transaction = cluster.writer(source()).begin();
-            job.onCancel(transaction::cancel);
-            transaction.prepare(session.settings.prepare());
-            transaction.askedBy(job.requester());
-            transaction.commit(Collections.unmodifiableList(changes), result -> {
-                running = false;
-                session.presence.setCommitting(false);
-                limit.cancel();
-                var _ = transaction.abandon();
-                switch (result) {
-                    case TransactionResult.Done done -> succeed(done, start);
-                    case TransactionResult.Failed failed -> fail(failed, job);
+            if (session.presence.isEvident()) {
+                send();
+                return;
+            }
+            Futures.onDone(Futures.attempt(() -> session.presence.confirm(job)), () -> {
+                if (job.cancellation() == null) {
+                    send();
+                } else {
+                    giveUp();
                 }
-                session.finish(job);
-                onEnd.accept(result instanceof TransactionResult.Done);
             });
         }
 
-        private void succeed(TransactionResult.Done done, long startNanos) {
-            answer(done.effects(), changes.size());
-            Pace pace = cluster.pace(source());
-            for (int i = 0; i < changes.size(); i++) {
-                pace.committed(
-                        changes.get(i).write().table().id(),
-                        done.effects().get(i).count());
-            }
-            cluster.meters().commits().record(cluster.env().nanoTime() - startNanos, TimeUnit.NANOSECONDS);
-            if (done.position() != TransactionResult.NO_POSITION) {
-                session.settings.recordCommit(source(), done.position());
-                for (Operation.Change change : changes) {
-                    session.transactions.ownCommits().add(change.write().table().id(), done.position(), catalog);
-                }
-            }
-            session.readyForQuery();
+        private void giveUp() {
+            takeRequests();
+            end(List.of(new TransactionResult.Failed(List.of(), Check.notNull(job.cancellation(), "a reason"))));
         }
 
-        private void fail(TransactionResult.Failed failed, Job job) {
-            SqlError error = failed.error();
+        private void takeRequests() {
+            for (PreparedWrites writes : transactions) {
+                session.inbox.skip(writes.requests.size());
+            }
+        }
+
+        private void send() {
+            takeRequests();
+            List<List<Operation.Change>> changes = new ArrayList<>(transactions.size());
+            for (PreparedWrites writes : transactions) {
+                changes.add(writes.changes);
+            }
+            session.presence.setCommitting(true);
+            job.onCancel(cluster.writer(source)
+                    .commitInOrder(changes, job.requester(), session.settings.prepare(), this::end));
+        }
+
+        private void end(List<TransactionResult> results) {
+            running = false;
+            session.presence.setCommitting(false);
+            limit.cancel();
+            boolean isWhole = results.size() == transactions.size();
+            together = Math.clamp(2L * (isWhole ? together : results.size()), LEAST_TOGETHER, MOST_TOGETHER);
+            for (int i = transactions.size() - 1; i >= results.size(); i--) {
+                session.inbox.putBack(transactions.get(i).requests);
+            }
+            long nanos = cluster.env().nanoTime() - startNanos;
+            for (int i = 0; i < results.size(); i++) {
+                session.habit.noteWrite();
+                cluster.meters().preparedCommits().increment();
+                switch (results.get(i)) {
+                    case TransactionResult.Done done -> {
+                        succeed(transactions.get(i), done, nanos);
+                        if (i < results.size() - 1) {
+                            session.readyInPipeline();
+                        } else {
+                            session.readyForQuery();
+                        }
+                    }
+                    case TransactionResult.Failed failed -> fail(transactions.get(i), failed);
+                }
+            }
+            session.finish(job);
+            onEnd.accept(results.getFirst() instanceof TransactionResult.Done);
+        }
+
+        private void succeed(PreparedWrites writes, TransactionResult.Done done, long nanos) {
+            writes.answer(done.effects(), writes.changes.size());
+            Pace pace = cluster.pace(source);
+            boolean hasPosition = done.position() != TransactionResult.NO_POSITION;
+            for (int i = 0; i < writes.changes.size(); i++) {
+                long table = writes.changes.get(i).write().table().id();
+                pace.committed(table, done.effects().get(i).count());
+                if (hasPosition) {
+                    session.transactions.ownCommits().add(table, done.position(), catalog);
+                }
+            }
+            cluster.meters().commits().record(nanos, TimeUnit.NANOSECONDS);
+            if (hasPosition) {
+                session.settings.recordCommit(source, done.position());
+            }
+        }
+
+        private void fail(PreparedWrites writes, TransactionResult.Failed failed) {
             if (!session.inbox.channel.isOpen()) {
                 return;
             }
+            SqlError error = failed.error();
             if (Refusals.meansOvertaken(error) || error.state() == SqlState.SERIALIZATION_FAILURE) {
                 error = job.cancellation();
                 if (error == null) {
-                    session.inbox.putBack(requests);
+                    session.inbox.putBack(writes.requests);
                     return;
                 }
             }
-            // The last statement's reply would stand for the commit.
-            int complete = Math.min(failed.effects().size(), changes.size() - 1);
-            answer(failed.effects(), complete);
-            begin(complete);
-            boolean mayRead = changes.stream()
-                    .allMatch(change -> session.caller
-                            .user()
-                            .mayRead(catalog, change.write().table().id()));
-            failure = mayRead ? error : Refusals.withoutRows(error);
-        }
-
-        /** Writes the replies to the first statements. */
-        private void answer(List<Effect> effects, int statements) {
-            for (int i = 0; i < statements; i++) {
-                begin(i);
-                Backend.commandComplete(
-                        session.output.buffer(),
-                        Writes.tag(changes.get(i).write(), effects.get(i).count()));
-            }
-        }
-
-        private void begin(int statement) {
-            ByteBuf out = session.output.buffer();
-            Backend.signal(out, Backend.Signal.BIND_COMPLETE);
-            if (described.getBoolean(statement)) {
-                Backend.signal(out, Backend.Signal.NO_DATA);
-            }
+            failures.add(new Failure(writes, new TransactionResult.Failed(failed.effects(), error)));
         }
     }
 }

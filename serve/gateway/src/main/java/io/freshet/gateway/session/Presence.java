@@ -142,7 +142,8 @@ final class Presence implements CommitGuard {
         });
     }
 
-    private CompletableFuture<Done> confirm(Job job) {
+    /** Completes once a commit may start. It fails only if the job is cancelled. */
+    CompletableFuture<Done> confirm(Job job) {
         confirming = true;
         probeIfDue();
         polledAt = env.nanoTime();

@@ -201,11 +201,7 @@ final class Session {
 
     /** Reports the settings that have changed, and tells the client that it is its turn. */
     void readyForQuery() {
-        rerun.forget();
-        transactions.expectRerun(0);
-        unattended.noteAnswer();
-        settings.report((name, value) -> Backend.parameterStatus(output.buffer(), name, value));
-        Backend.readyForQuery(output.buffer(), transactions.status());
+        readyInPipeline();
         caller.activity()
                 .rest(
                         transactions.status() == TransactionStatus.FAILED
@@ -213,10 +209,19 @@ final class Session {
                                 : transactions.inBlock() ? Activity.State.IN_TRANSACTION : Activity.State.IDLE,
                         cluster.env().wallMicros());
         server.ticks().note(caller.activity().pid());
+        output.flush();
+    }
+
+    /** The same, for a transaction whose answer waits to go out with the next one's. */
+    void readyInPipeline() {
+        rerun.forget();
+        transactions.expectRerun(0);
+        unattended.noteAnswer();
+        settings.report((name, value) -> Backend.parameterStatus(output.buffer(), name, value));
+        Backend.readyForQuery(output.buffer(), transactions.status());
         if (!transactions.inBlock()) {
             habit.endTransaction();
         }
-        output.flush();
     }
 
     NameSearch searchOf(Planned planned) {

@@ -51,6 +51,29 @@ class PreparedCommitsTest {
                         wire -> inserts(inserts(inserts(prepared(wire), "7"), "7"), "8")
                                 .query(SELECT)
                                 .await("ZZZZ")),
+                script("a long pipeline with failures", wire -> {
+                    prepared(wire);
+                    for (int i = 0; i < 300; i++) {
+                        inserts(wire, i % 41 == 40 ? "x" : "" + (100 + i), "" + (i % 29 == 3 ? 99 + i : 1000 + i));
+                    }
+                    wire.query(SELECT).await("Z".repeat(301));
+                }),
+                script("a pipeline that prepares, opens a block and rolls it back", wire -> {
+                    inserts(inserts(inserts(wire.parse("i", INSERT), "7"), "8"), "9")
+                            .query("BEGIN");
+                    inserts(inserts(wire, "10"), "11").query("ROLLBACK");
+                    inserts(inserts(wire, "11"), "12").query(SELECT).await("Z".repeat(10));
+                }),
+                script(
+                        "a pipeline whose last transaction has no Sync yet",
+                        wire -> inserts(inserts(prepared(wire), "7"), "8")
+                                .bind("", "i", "9")
+                                .execute("", 0)
+                                .await("ZZ")
+                                .bind("", "i", "7")
+                                .execute("", 0)
+                                .sync()
+                                .await("Z")),
                 script(
                         "described",
                         wire -> prepared(wire)

@@ -35,6 +35,16 @@ class SessionsSimulationTest {
     }
 
     @Test
+    void pipelinedTransactionsLandInTheirOrder() {
+        ClusterSimulationTest.runAll(seeds().limit(Long.getLong("sessions.seeds", 32)), seed -> {
+            Scenario scenario = new Scenario(seed);
+            Pipeliners pipeliners = new Pipeliners(scenario.sim, new SqlGateways(scenario));
+            strike(scenario, "a-\\d|gateway-.*");
+            pipeliners.check();
+        });
+    }
+
+    @Test
     void aCatalogChangeLandsAtMostOnceAndNeverLate() {
         ClusterSimulationTest.runAll(seeds(), seed -> {
             Scenario scenario = new Scenario(seed);

@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.core.Check;
 import io.freshet.gateway.session.SqlServer;
 import io.freshet.sim.Simulation;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +61,9 @@ final class SqlClient {
 
     /** The notices and warnings that it has been sent. */
     final List<String> notices = new ArrayList<>();
+
+    /** The settings that it has been told last. */
+    final Map<String, String> parameters = new HashMap<>();
 
     /** When it was sent anything. */
     final List<Duration> heardAt = new ArrayList<>();
@@ -151,6 +157,36 @@ final class SqlClient {
         }
     }
 
+    /** A prepared statement's name, and its values. */
+    record Call(String statement, List<String> values) {}
+
+    /** Whether the next request would go on the same connection as the last. */
+    boolean isConnected() {
+        return connection != null;
+    }
+
+    /** Prepares a statement under a name, with whatever is sent next. It must be logged in. */
+    void prepare(String name, String sql) {
+        Check.notNull(connection, "a connection").socket.send(message('P', name + "\0" + sql + "\0\0\0"));
+    }
+
+    /** Sends transactions at once, each with its Sync. The callback gets one answer for each, in turn. */
+    void pipeline(List<List<Call>> transactions, Consumer<Answer> callback) {
+        Connection open = Check.notNull(connection, "a connection");
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        for (List<Call> transaction : transactions) {
+            for (Call call : transaction) {
+                StringBuilder bind = new StringBuilder("\0" + call.statement + "\0\0\0\0" + (char) call.values.size());
+                call.values.forEach(value -> bind.append("\0\0\0" + (char) value.length() + value));
+                out.writeBytes(message('B', bind + "\0\0"));
+                out.writeBytes(message('E', "\0".repeat(5)));
+            }
+            out.writeBytes(message('S', ""));
+        }
+        open.request(out.toByteArray(), callback);
+        open.furtherAnswers = transactions.size() - 1;
+    }
+
     /** Ends a pipeline. Its answer keeps an error that has come earlier. */
     void sync(Consumer<Answer> callback) {
         Connection open = Check.notNull(connection, "a connection");
@@ -206,6 +242,7 @@ final class SqlClient {
         private @Nullable Consumer<Answer> waiting;
         private Answer answer = new Answer(null, "", null);
         private long requests;
+        private int furtherAnswers;
 
         Connection(SqlServer server) {
             this.server = server;
@@ -231,8 +268,10 @@ final class SqlClient {
                     watch(request, deadline);
                 } else {
                     hangUp();
-                    answer = new Answer(BROKEN, "", null);
-                    finish();
+                    for (int left = furtherAnswers; left >= 0; left--) {
+                        answer = new Answer(BROKEN, "", null);
+                        finish();
+                    }
                 }
             });
         }
@@ -256,6 +295,7 @@ final class SqlClient {
                         answer = new Answer(text.substring(code, code + 5), text.replace('\0', ' '), answer.value());
                     }
                     case 'N' -> notices.add(text.replace('\0', ' '));
+                    case 'S' -> parameters.put(text.split("\0", -1)[0], text.split("\0", -1)[1]);
                     case 'Z' -> finish();
                     default -> {}
                 }
@@ -278,9 +318,15 @@ final class SqlClient {
 
         private void finish() {
             Consumer<Answer> callback = Check.notNull(waiting, "a request");
-            waiting = null;
-            assertThat(answer.state()).as(answer.message()).isNotEqualTo("XX000");
-            callback.accept(answer);
+            Answer given = answer;
+            if (furtherAnswers > 0) {
+                furtherAnswers--;
+                answer = new Answer(null, "", null);
+            } else {
+                waiting = null;
+            }
+            assertThat(given.state()).as(given.message()).isNotEqualTo("XX000");
+            callback.accept(given);
         }
     }
 }
