@@ -29,6 +29,7 @@
     <module>connect/capture</module>
     <module>connect/postgres</module>
     <module>connect/kafka</module>
+    <module>connect/mysql</module>
     <module>connect/sinks</module>
     <module>views/controller</module>
     <module>views/worker</module>

@@ -60,6 +60,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [A machine that is restored with its memory](postgres-restored-memory.md)
 - [A stopped Freshet must not fill a server's disk](postgres-slot-limit.md)
 - [What a follower of PostgreSQL can't know](postgres-unfixable.md)
+- [A MySQL source](mysql-source.md)
 - [A topic ends on the view's values for every consumer](kafka-aborted-records.md)
 - [What a sink may assume of its brokers](kafka-other-brokers.md)
 - [A sink goes by what its target holds now](sink-surveys.md)

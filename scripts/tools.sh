@@ -106,6 +106,14 @@ need_postgres() {
   fi
 }
 
+need_mysql() {
+  if [[ ! -x ${FRESHET_MYSQLD_8:-} || ! -x ${FRESHET_MYSQLD_9:-} ]]; then
+    { from_conda mysql8 mysql-server=8.4 && from_conda mysql9 mysql-server=9.6; } ||
+      fail "MySQL is missing: set FRESHET_MYSQLD_8 and FRESHET_MYSQLD_9 to the mysqld of 8.4 and 9.6, or install micromamba"
+    export FRESHET_MYSQLD_8=$tools/mysql8/bin/mysqld FRESHET_MYSQLD_9=$tools/mysql9/bin/mysqld
+  fi
+}
+
 need_psycopg() {
   if "${FRESHET_PYTHON:-python3}" -c 'import psycopg' 2>/dev/null; then
     return

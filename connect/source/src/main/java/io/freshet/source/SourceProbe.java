@@ -126,6 +126,14 @@ public interface SourceProbe {
     /** Says that such a hold will be asked for in a few milliseconds. */
     default void expectHold() {}
 
+    /**
+     * Whether one reading gives a position at which the source stood just then. Taken between the others' rounds, it is the instant
+     * of the moment, so one such source in each attempt needs neither a hold nor luck.
+     */
+    default boolean canBeTheInstant() {
+        return false;
+    }
+
     /** Disconnects for good. No callback runs after this. */
     void close();
 
@@ -137,6 +145,11 @@ public interface SourceProbe {
          * and runs again only after {@link Verdict.Deferred}.
          */
         void confirm(Consumer<Verdict> verdict);
+
+        /** The same for a source that {@link #canBeTheInstant}, and was asked round one only when all others had answered it. */
+        default void confirmAsTheInstant(Consumer<Verdict> verdict) {
+            confirm(verdict);
+        }
 
         /** Releases the hold. No callback runs after this. It may be called at any time, and more than once. */
         void abandon();

@@ -2,6 +2,7 @@ package io.freshet.expr;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 
 /**
@@ -34,7 +35,11 @@ public record Collation(String name, Order order, Letters letters, boolean deter
         UNKNOWN,
         /** None, because operands with different collations met. */
         @Tag(7)
-        CONFLICT
+        CONFLICT,
+        /** One of MySQL's that gives each character weights of its own. */
+        @Since(7)
+        @Tag(190)
+        MYSQL
     }
 
     /**
@@ -122,6 +127,15 @@ public record Collation(String name, Order order, Letters letters, boolean deter
         if (!deterministic) {
             throw refusal(
                     SqlState.FEATURE_NOT_SUPPORTED, "nondeterministic collations are not supported for " + operation);
+        }
+    }
+
+    /** Refuses a search for part of a string, where MySQL's would not go by the collation as PostgreSQL's does. */
+    public void requireSearch() {
+        if (order.provider == Provider.MYSQL) {
+            throw refusal(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "patterns and searches under collation \"" + name + "\" are not supported");
         }
     }
 

@@ -58,7 +58,8 @@ class ArchitectureTest {
                 .resideInAPackage("io.freshet.source.*..")
                 .should()
                 .onlyHaveDependentClassesThat()
-                .resideInAnyPackage("io.freshet.source..", "io.freshet.connect..", "io.freshet.postgres..")
+                .resideInAnyPackage(
+                        "io.freshet.source..", "io.freshet.connect..", "io.freshet.mysql..", "io.freshet.postgres..")
                 .check(PRODUCT);
     }
 
@@ -69,11 +70,11 @@ class ArchitectureTest {
                 .resideInAPackage("io.freshet.connect..")
                 .should()
                 .dependOnClassesThat()
-                .resideInAnyPackage("io.freshet.postgres..", "org.postgresql..", "java.sql..")
+                .resideInAnyPackage("io.freshet.postgres..", "io.freshet.mysql..", "org.postgresql..", "java.sql..")
                 .check(PRODUCT);
         noClasses()
                 .that()
-                .resideInAnyPackage("io.freshet.connect.api..", "io.freshet.postgres..")
+                .resideInAnyPackage("io.freshet.connect.api..", "io.freshet.postgres..", "io.freshet.mysql..")
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage("io.freshet.connect.capture..", "io.freshet.controller..", "io.freshet.sql..")

@@ -7,8 +7,8 @@ import io.freshet.plan.TableDef;
 import java.nio.ByteBuffer;
 
 /**
- * The keys in {@link Edits} are the connector's own bytes. That of a row with no key is a digest of its values. A table that
- * has several {@link Part}s puts a tag before each.
+ * The keys in {@link Edits} of a followed table hold PostgreSQL's text for each column of its primary key, since a read by key
+ * looks under that. That of a row with no key is a digest of its values. A table that has several {@link Part}s puts a tag before each.
  */
 public final class Keys {
     /** The tag of keys that have none. */

@@ -1,10 +1,12 @@
 package io.freshet.connect.api;
 
 import io.freshet.core.Check;
+import io.freshet.runtime.Env;
 import io.freshet.source.BigTransaction;
 import io.freshet.source.SourceProbe;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -24,18 +26,28 @@ public final class TwoReadings<R> implements SourceProbe {
         /** Reads again, and gives both readings as {@link Connector.Link#probe} takes them. */
         void readSecond(R first, Consumer<byte[]> readings);
 
+        /** Gives one reading in the place of both. Each must be of what the upstream had at a single instant. */
+        byte[] asBoth(R only);
+
         /** Whether they have been heard from in the last 300 ms or so. */
         boolean isAnswering();
 
         void close();
     }
 
+    private final Env env;
+    private final String name;
     private final CaptureLog log;
     private final Servers<R> servers;
     private long secondReadings;
+    private int judging;
 
-    public TwoReadings(CaptureLog log, Servers<R> servers) {
+    /** Whether it had moved when it was last read twice. */
+    private boolean restless;
 
+    public TwoReadings(Env env, String name, CaptureLog log, Servers<R> servers) {
+        this.env = env;
+        this.name = name;
         this.log = log;
         this.servers = servers;
     }
@@ -68,7 +80,25 @@ public final class TwoReadings<R> implements SourceProbe {
     @Override
     public @Nullable String trouble() {
         String trouble = log.trouble();
-        return trouble != null || servers.isAnswering() ? trouble : "whose servers don't answer";
+        if (trouble != null || !servers.isAnswering()) {
+            return Objects.requireNonNullElse(trouble, "whose servers don't answer");
+        }
+        SourceStatus status = log.status();
+        return judging == 0 || status == null
+                ? null
+                : "whose changes have yet to come from " + Confidential.mark(String.valueOf(status.decoding()));
+    }
+
+    @Override
+    public @Nullable String remedy() {
+        return restless
+                ? "source " + name + " has no hold, and a view may read only one such source that is busy"
+                : null;
+    }
+
+    @Override
+    public boolean canBeTheInstant() {
+        return true;
     }
 
     @Override
@@ -93,20 +123,38 @@ public final class TwoReadings<R> implements SourceProbe {
 
         @Override
         public void confirm(Consumer<Verdict> callback) {
+            servers.readSecond(
+                    Check.notNull(first, "the first reading"),
+                    readings -> judge(readings, verdict -> {
+                        restless = verdict instanceof Verdict.MovedTo
+                                || (restless && !(verdict instanceof Verdict.StoodAt));
+                        callback.accept(verdict);
+                    }));
+        }
+
+        @Override
+        public void confirmAsTheInstant(Consumer<Verdict> callback) {
+            byte[] readings = servers.asBoth(Check.notNull(first, "the first reading"));
+            env.execute(() -> judge(readings, callback));
+        }
+
+        private void judge(byte[] readings, Consumer<Verdict> callback) {
             Consumer<Verdict> tell = verdict -> {
                 if (!over) {
                     callback.accept(verdict);
                 }
             };
-            servers.readSecond(Check.notNull(first, "the first reading"), readings -> {
-                // Of two attempts that overlap, the earlier instant may have the later position. Only one may count.
-                if (secondReadings++ != secondReadingsBefore) {
-                    tell.accept(new Verdict.Moved());
-                } else if (!over) {
-                    log.judge(readings, tell);
-                    tell.accept(new Verdict.Deferred(false, false));
-                }
-            });
+            // Of two attempts that overlap, the earlier instant may have the later position. Only one may count.
+            if (secondReadings++ != secondReadingsBefore) {
+                tell.accept(new Verdict.Moved());
+            } else if (!over) {
+                judging++;
+                log.judge(readings, verdict -> {
+                    judging--;
+                    tell.accept(verdict);
+                });
+                tell.accept(new Verdict.Deferred(false, false));
+            }
         }
 
         @Override

@@ -26,6 +26,7 @@ final class CollatedSearch {
     private long comparedBytes;
 
     CollatedSearch(Collation collation, byte[] text) {
+        collation.requireSearch();
         this.order = TextOrder.of(collation);
         this.text = text;
     }

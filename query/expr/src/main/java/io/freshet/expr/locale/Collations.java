@@ -25,6 +25,20 @@ public final class Collations {
         };
     }
 
+    /** That of a column of MySQL's. Under one that Freshet has no table for, nothing can be compared. Letters change case as in {@code pg_c_utf8}. */
+    public static Collation ofMysql(String name) {
+        if (name.equals("utf8mb4_0900_bin")) {
+            return bytewise(name, Collation.Provider.BUILTIN);
+        }
+        return new Collation(
+                name,
+                MysqlOrder.tableOf(name)
+                        .map(table -> Collation.Order.of(Collation.Provider.MYSQL, table, "", 0))
+                        .orElse(Collation.Order.UNKNOWN),
+                Collation.Letters.of(Collation.Provider.BUILTIN),
+                false);
+    }
+
     private static Optional<Collation> icu(String name) {
         String tag = name.substring(0, name.length() - ICU_SUFFIX.length());
         return Stream.of(ULocale.getAvailableLocales())

@@ -12,6 +12,7 @@ public interface TextOrder {
         return switch (collation.order().provider()) {
             case ICU -> IcuOrder.of(collation.order());
             case GLIBC -> GlibcOrder.of(collation.order().locale());
+            case MYSQL -> MysqlOrder.of(collation.order().locale());
             case C, BUILTIN, BUILTIN_FULL, UNKNOWN, CONFLICT -> BYTES;
         };
     }

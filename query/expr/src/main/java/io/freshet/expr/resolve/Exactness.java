@@ -66,6 +66,8 @@ final class Exactness {
             "string_to_array");
     private static final Set<String> ORDERING =
             Set.of("<", "<=", ">", ">=", "greatest", "least", "min", "max", "array_sort", "width_bucket");
+    private static final Set<String> SEARCHING =
+            Set.of("~~", "!~~", "strpos", "position", "replace", "split_part", "string_to_array", "string_to_table");
     private static final Set<String> CASING = Set.of("lower", "upper", "initcap", "casefold");
     private static final Set<TypeKind> CAST_FROM_XML = Set.of(TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.BPCHAR);
     private static final Pattern REGULAR_EXPRESSION = Pattern.compile("!?~\\*?|\\$?regexp_.*");
@@ -123,6 +125,9 @@ final class Exactness {
         if (ORDERING.contains(name)) {
             type.requireOrder();
             return arguments.stream().map(Exprs::ordered).toList();
+        }
+        if (SEARCHING.contains(name)) {
+            collation.requireSearch();
         }
         if (EQUATING.contains(name) || Comparison.ofSymbol(name) != null) {
             type.requireEquality();

@@ -23,8 +23,16 @@ import org.jspecify.annotations.Nullable;
  * <p>Round one goes in waves, the slow sources first, so that the prompt ones are held only briefly.
  */
 final class Attempt {
-    /** Sources that are asked together, and left out if they take longer than {@code patience}. */
-    record Wave(List<Source> sources, Duration patience) {}
+    /**
+     * Sources that are asked together, and left out if they take longer than {@code patience}.
+     *
+     * @param isInstant whether it is the last, and its one source's reading is {@linkplain SourceProbe#canBeTheInstant the instant}
+     */
+    record Wave(List<Source> sources, Duration patience, boolean isInstant) {
+        Wave(List<Source> sources, Duration patience) {
+            this(sources, patience, false);
+        }
+    }
 
     interface Listener {
         /** Every source has answered round one or been left out, and none has been asked round two. */
@@ -47,6 +55,7 @@ final class Attempt {
 
     private final Env env;
     private final List<Wave> waves;
+    private final List<Source> instant;
     private final Duration confirmPatience;
     private final boolean resting;
     private final Listener listener;
@@ -64,6 +73,10 @@ final class Attempt {
         this.resting = resting;
         this.env = env;
         this.waves = new ArrayList<>(waves);
+        this.instant = waves.stream()
+                .filter(Wave::isInstant)
+                .flatMap(wave -> wave.sources().stream())
+                .toList();
         this.confirmPatience = confirmPatience;
         this.listener = listener;
     }
@@ -115,7 +128,13 @@ final class Attempt {
             settle();
             await(LAST_WORD, () -> unanswered.forEach(this::abandon));
         });
-        parts.forEach((source, part) -> part.confirm(verdict -> onVerdict(source, verdict)));
+        parts.forEach((source, part) -> {
+            if (instant.contains(source)) {
+                part.confirmAsTheInstant(verdict -> onVerdict(source, verdict));
+            } else {
+                part.confirm(verdict -> onVerdict(source, verdict));
+            }
+        });
     }
 
     private void onVerdict(Source source, Verdict verdict) {

@@ -73,6 +73,7 @@ public final class MomentFinder {
     private final Set<Object> inTheWayOfHolds = new HashSet<>();
 
     private final HoldTurns holds;
+    private final Instants instants = new Instants();
     private final CausalSources causal;
     private final List<Request> requests = new ArrayList<>();
     private final Map<String, Long> loggedAt = new HashMap<>();
@@ -243,7 +244,8 @@ public final class MomentFinder {
         // An attempt wakes every voter of every source, whereas a glance asks only the primaries.
         for (Source source : sources) {
             source.glance(position -> {
-                if (!log.heads().covers(Frontier.of(source.name(), position))) {
+                if (position == SourceProbe.UNKNOWN_POSITION
+                        || !log.heads().covers(Frontier.of(source.name(), position))) {
                     movedAtMicros = tickMicros.getAsLong();
                     attempt();
                 }
@@ -336,7 +338,7 @@ public final class MomentFinder {
         List<Source> stoppable = heard.stream()
                 .filter(source -> source.probe().holdStopsCommits())
                 .toList();
-        if (closed || stoppable.isEmpty() || isIdle()) {
+        if (closed || (stoppable.isEmpty() && heard.stream().noneMatch(Instants::needsTurns)) || isIdle()) {
             return;
         }
         Stream<List<String>> sets = circles.size() < 2 || !requests.isEmpty()
@@ -438,7 +440,7 @@ public final class MomentFinder {
                 }
             }
         };
-        new Attempt(env, waves, confirmPatience, !stopsCommits, listener).start();
+        new Attempt(env, instants.arrange(waves, stopsCommits), confirmPatience, !stopsCommits, listener).start();
     }
 
     private boolean isWorthLogging(Frontier frontier, long startedAt) {

@@ -91,7 +91,7 @@ abstract class NumberedModel implements SimulatedConnector {
 
     @Override
     public SourceProbe probe(Env loop, SourceDef defined, CaptureLog log) {
-        return new TwoReadings<>(log, new TwoReadings.Servers<Counters>() {
+        return new TwoReadings<>(loop, defined.name(), log, new TwoReadings.Servers<Counters>() {
             private boolean closed;
 
             @Override
@@ -106,6 +106,11 @@ abstract class NumberedModel implements SimulatedConnector {
             public void readSecond(Counters first, Consumer<byte[]> readings) {
                 readFirst(second ->
                         readings.accept(PAIR.encode(new Pair(first, flaw == Flaw.SAMPLES_ONCE ? first : second))));
+            }
+
+            @Override
+            public byte[] asBoth(Counters only) {
+                return PAIR.encode(new Pair(only, only));
             }
 
             @Override

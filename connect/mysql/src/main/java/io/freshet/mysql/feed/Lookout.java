@@ -1,0 +1,115 @@
+package io.freshet.mysql.feed;
+
+import io.freshet.connect.api.Confidential;
+import io.freshet.mysql.server.Session;
+import io.freshet.mysql.server.Sessions;
+import io.freshet.mysql.server.Settings;
+import io.freshet.mysql.server.Sighting;
+import io.freshet.plan.ServerUrl;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Watches one server, on a thread of its own, so that a silent one holds nothing else up. */
+final class Lookout {
+    private static final Duration PERIOD = Duration.ofMillis(250);
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    /** How often it checks the settings, and where a new login leads. */
+    private static final Duration REVIEW_PERIOD = Duration.ofSeconds(1);
+
+    private final ServerUrl server;
+    private final Sessions sessions;
+    private final Semaphore pokes = new Semaphore(0);
+    private @Nullable Sighting latest;
+    private String failure = "";
+    private long finishedNanos = System.nanoTime();
+
+    /** What a new login has last found, and when it began. */
+    private volatile @Nullable Review review;
+
+    private record Review(String uuid, Settings settings, long atNanos) {}
+
+    Lookout(ServerUrl server, Sessions sessions) {
+        this.server = server;
+        this.sessions = sessions;
+    }
+
+    ServerUrl server() {
+        return server;
+    }
+
+    /** Returns only when the thread is interrupted. */
+    void watch() throws InterruptedException {
+        for (long watch = 1; ; watch++) {
+            try (Session session = sessions.open(server, TIMEOUT)) {
+                long openedAt = System.nanoTime();
+                Settings first = Settings.of(session, server.database());
+                for (; ; rest()) {
+                    Review last = review;
+                    boolean reviewed = last != null && last.atNanos - openedAt > 0;
+                    Sighting seen =
+                            Sighting.of(session, server, last != null && reviewed ? last.settings : first, watch);
+                    if (last != null && reviewed && !last.uuid.equals(seen.uuid())) {
+                        throw new IOException("its address has come to lead to another server");
+                    }
+                    finish(seen, "", seen.atNanos());
+                }
+            } catch (IOException | RuntimeException e) {
+                finish(null, " (" + Confidential.mark(Sessions.describe(e)) + ")", System.nanoTime());
+                Thread.sleep(PERIOD);
+            }
+        }
+    }
+
+    /** For a second thread, since a login is slow and verdicts wait for the first. Returns only when that is interrupted. */
+    void review() throws InterruptedException {
+        while (true) {
+            Thread.sleep(REVIEW_PERIOD);
+            long now = System.nanoTime();
+            try (Session session = sessions.open(server, TIMEOUT)) {
+                review =
+                        new Review(session.value("SELECT @@server_uuid"), Settings.of(session, server.database()), now);
+            } catch (IOException | RuntimeException e) {
+                // A full server or a changed password is no reason to leave a stream that works.
+            }
+        }
+    }
+
+    /** What the server has said since this instant, if anything. */
+    synchronized @Nullable Sighting since(long nanos) {
+        return latest != null && latest.atNanos() - nanos >= 0 ? latest : null;
+    }
+
+    /** Why the server was not heard. */
+    synchronized String silence() {
+        return Confidential.mark(server) + " does not answer" + failure;
+    }
+
+    /** Has the server asked at once. */
+    void poke() {
+        pokes.release();
+    }
+
+    /** Waits until the server has answered or refused a question that was asked after {@code nanos}, or until the deadline. */
+    synchronized void await(long nanos, long deadline) throws InterruptedException {
+        while (finishedNanos - nanos < 0 && deadline - System.nanoTime() > 0) {
+            TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+        }
+    }
+
+    private synchronized void finish(@Nullable Sighting seen, String failed, long askedAt) {
+        latest = seen;
+        failure = failed;
+        finishedNanos = askedAt;
+        notifyAll();
+    }
+
+    private void rest() throws InterruptedException {
+        if (pokes.tryAcquire(PERIOD.toNanos(), TimeUnit.NANOSECONDS)) {
+            pokes.drainPermits();
+        }
+    }
+}

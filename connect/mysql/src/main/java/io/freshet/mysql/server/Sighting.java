@@ -1,0 +1,56 @@
+package io.freshet.mysql.server;
+
+import io.freshet.connect.api.Confidential;
+import io.freshet.plan.ServerUrl;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * What one server said of itself.
+ *
+ * @param known what it has executed, and what it is committing or applying
+ * @param purged what its log no longer has
+ * @param watch counts its lookout's sessions. A server can't be restored while one lasts.
+ * @param atNanos when it was asked
+ */
+public record Sighting(
+        ServerUrl server,
+        String uuid,
+        boolean writable,
+        Gtids executed,
+        Gtids known,
+        Gtids purged,
+        Settings settings,
+        long watch,
+        long atNanos) {
+
+    public static Sighting of(Session session, ServerUrl server, Settings settings, long watch) throws IOException {
+        long askedAt = System.nanoTime();
+        Gtids owned = session.owned();
+        List<String> said = session.rows(
+                        "SELECT @@server_uuid, @@global.read_only, @@global.gtid_executed, @@global.gtid_purged")
+                .getFirst();
+        Gtids executed = Gtids.parse(said.get(2));
+        return new Sighting(
+                server,
+                said.get(0),
+                said.get(1).equals("0"),
+                executed,
+                executed.union(owned),
+                Gtids.parse(said.get(3)),
+                settings,
+                watch,
+                askedAt);
+    }
+
+    /** Whether it is this server, with no break in between. */
+    public boolean continues(Sighting earlier) {
+        return server.equals(earlier.server) && watch == earlier.watch;
+    }
+
+    /** As a reason names it. */
+    @Override
+    public String toString() {
+        return (writable ? "the primary " : "the replica ") + Confidential.mark(server);
+    }
+}

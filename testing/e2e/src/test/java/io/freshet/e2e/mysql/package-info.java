@@ -1,0 +1,2 @@
+/** MySQL sources, on real servers. */
+package io.freshet.e2e.mysql;
