@@ -40,6 +40,11 @@ public final class PostgresConnector implements Connector {
     }
 
     @Override
+    public boolean hasSlots() {
+        return true;
+    }
+
+    @Override
     public PostgresSources admin() {
         return new PostgresSources(node.config());
     }

@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks a source's primary where it stands. The two rounds that find a real moment are made of these questions. */
 public interface SourceProbe {
-    /** What round one gives if only the verdict can tell, which is then never {@link Verdict.Stood}. */
-    long UNKNOWN_POSITION = -1;
-
     /** How long one {@link #holdSeal} lasts. */
     Duration SEAL_HOLD = Duration.ofSeconds(3);
 

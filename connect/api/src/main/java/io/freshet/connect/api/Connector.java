@@ -20,6 +20,11 @@ public interface Connector {
     /** The cluster version from which every node has this connector. */
     int since();
 
+    /** Whether its positions count the bytes of a log, which a slot keeps on the servers. */
+    default boolean hasSlots() {
+        return false;
+    }
+
     /** For a gateway's statements. */
     SourceAdmin admin();
 

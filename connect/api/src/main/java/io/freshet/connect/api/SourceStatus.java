@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param slotBytes the most log that any server keeps for the source's slot
  * @param snapshotRows how many rows the snapshot in progress has copied
  * @param leftOut the published tables and columns that can't be followed, and why
+ * @param place where the log stands in the upstream's own terms, such as a set of GTIDs, unless its positions say that
  */
 public record SourceStatus(
         State state,
@@ -28,11 +29,12 @@ public record SourceStatus(
         long slotBytes,
         long snapshotRows,
         int snapshotPercent,
-        List<String> leftOut) {
+        List<String> leftOut,
+        @Since(7) @Nullable String place) {
     /** What a leader says until it has looked at the servers. */
     public static SourceStatus starting() {
         State state = ClusterVersion.spoken() >= 7 ? State.STARTING : State.WAITING;
-        return new SourceStatus(state, "capture is starting", null, null, 0, 0, 0, 0, List.of());
+        return new SourceStatus(state, "capture is starting", null, null, 0, 0, 0, 0, List.of(), null);
     }
 
     /**
@@ -46,14 +48,34 @@ public record SourceStatus(
             long replayed,
             long slotBytes,
             List<String> leftOut,
-            @Nullable String trouble) {}
+            @Nullable String trouble,
+            @Nullable String place) {
+        public Servers(
+                @Nullable Primary primary,
+                @Nullable String decoding,
+                long replayed,
+                long slotBytes,
+                List<String> leftOut,
+                @Nullable String trouble) {
+            this(primary, decoding, replayed, slotBytes, leftOut, trouble, null);
+        }
+    }
 
     /** With this as its trouble, unless it has another. */
     public SourceStatus orTroubledBy(@Nullable String lesser) {
         return trouble != null || lesser == null
                 ? this
                 : new SourceStatus(
-                        state, lesser, primary, decoding, replayed, slotBytes, snapshotRows, snapshotPercent, leftOut);
+                        state,
+                        lesser,
+                        primary,
+                        decoding,
+                        replayed,
+                        slotBytes,
+                        snapshotRows,
+                        snapshotPercent,
+                        leftOut,
+                        place);
     }
 
     /** Whether it is taking a snapshot, or copying tables beside the stream. */

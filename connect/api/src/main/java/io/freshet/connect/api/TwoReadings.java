@@ -42,6 +42,9 @@ public final class TwoReadings<R> implements SourceProbe {
     private long secondReadings;
     private int judging;
 
+    /** The last reading that was found in the log. */
+    private @Nullable R settled;
+
     /** Whether it had moved when it was last read twice. */
     private boolean restless;
 
@@ -116,7 +119,8 @@ public final class TwoReadings<R> implements SourceProbe {
             servers.readFirst(reading -> {
                 if (!over) {
                     first = reading;
-                    position.accept(UNKNOWN_POSITION);
+                    // A glance looks for a position beyond the last moment. In an attempt only the verdict's counts.
+                    position.accept(reading.equals(settled) ? 0 : Long.MAX_VALUE);
                 }
             });
         }
@@ -140,6 +144,7 @@ public final class TwoReadings<R> implements SourceProbe {
 
         private void judge(byte[] readings, Consumer<Verdict> callback) {
             Consumer<Verdict> tell = verdict -> {
+                settled = verdict instanceof Verdict.StoodAt ? first : settled;
                 if (!over) {
                     callback.accept(verdict);
                 }

@@ -9,6 +9,7 @@ import io.freshet.plan.ServerUrl;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,8 @@ final class Lookout {
 
     /** Returns only when the thread is interrupted. */
     void watch() throws InterruptedException {
-        for (long watch = 1; ; watch++) {
+        while (true) {
+            long watch = ThreadLocalRandom.current().nextLong();
             try (Session session = sessions.open(server, TIMEOUT)) {
                 long openedAt = System.nanoTime();
                 Settings first = Settings.of(session, server.database());

@@ -10,10 +10,12 @@ import io.freshet.connect.api.SourceStatus;
 import io.freshet.connect.api.Standing;
 import io.freshet.mysql.log.Decoder;
 import io.freshet.mysql.log.Outbox;
+import io.freshet.mysql.log.Place;
 import io.freshet.mysql.server.Sessions;
 import io.freshet.mysql.table.Tables;
 import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
+import io.micrometer.core.instrument.Gauge;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -37,6 +39,7 @@ public final class MysqlLink implements Connector.Link {
     /** What the last connection found in the middle of a transaction. Another leader would find it again. */
     private final AtomicReference<Decoder.@Nullable Doubt> doubt = new AtomicReference<>();
 
+    private final Gauge lag;
     private volatile long ticket;
     private @Nullable MysqlConnection connection;
 
@@ -48,6 +51,10 @@ public final class MysqlLink implements Connector.Link {
         this.lookouts = new Servers(source.servers().stream()
                 .map(server -> new Lookout(server, watching))
                 .toList());
+        this.lag = Gauge.builder("freshet.mysql.lag.transactions", this::lag)
+                .description("Transactions that a server has executed, and that have yet to be captured")
+                .tag("source", source.name())
+                .register(env.metrics());
         for (Lookout lookout : lookouts.lookouts()) {
             start("lookout", lookout::watch);
             start("review", lookout::review);
@@ -83,21 +90,25 @@ public final class MysqlLink implements Connector.Link {
                         ? null
                         : new SourceStatus.Primary(
                                 route.primary().server(),
-                                Readings.idOf(route.primary().uuid()),
+                                PrimaryId.of(route.primary()).toHistoryId(),
                                 head,
                                 false,
                                 true),
                 route == null ? null : route.read().server().toString(),
-                head,
+                0,
                 0,
                 connection == null ? List.of() : connection.leftOut(),
-                null);
+                null,
+                Optional.ofNullable(Place.of(host.log()))
+                        .map(place -> place.taken().toString())
+                        .orElse(null));
     }
 
     @Override
     public void close() {
         threads.forEach(Thread::interrupt);
         watching.close();
+        env.metrics().remove(lag);
     }
 
     SourceDef source() {
@@ -132,6 +143,17 @@ public final class MysqlLink implements Connector.Link {
                 .uncaughtExceptionHandler((_, failure) -> env.execute(() -> {
                     throw new IllegalStateException(failure);
                 }));
+    }
+
+    /** Any thread may ask. */
+    private long lag() {
+        Place place = Place.of(host.log());
+        return place == null
+                ? 0
+                : lookouts.lately().answering().stream()
+                        .mapToLong(seen -> seen.executed().minus(place.taken()).size())
+                        .max()
+                        .orElse(0);
     }
 
     private @Nullable Outbox outbox() {

@@ -1,8 +1,10 @@
 package io.freshet.mysql.feed;
 
 import io.freshet.connect.api.CaptureLog;
+import io.freshet.connect.api.HistoryId;
 import io.freshet.connect.api.SourceStatus;
 import io.freshet.connect.api.TwoReadings;
+import io.freshet.mysql.server.Gtids;
 import io.freshet.mysql.server.Session;
 import io.freshet.mysql.server.Sessions;
 import io.freshet.plan.SourceDef;
@@ -12,7 +14,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,10 +25,15 @@ public final class PrimaryLine implements TwoReadings.Servers<PrimaryLine.Readin
     private static final Duration SILENCE = Duration.ofMillis(300);
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
-    /** What a server had executed. */
-    public record Reading(String uuid, String executed) {}
+    /** The transactions that a primary had, in MySQL's notation. */
+    public record Reading(HistoryId primary, String set) {}
 
     private record Request(long askedAtNanos, Consumer<Reading> callback) {}
+
+    private enum Round {
+        FIRST,
+        SECOND
+    }
 
     private final Env env;
     private final String source;
@@ -42,24 +50,21 @@ public final class PrimaryLine implements TwoReadings.Servers<PrimaryLine.Readin
 
     @Override
     public void readFirst(Consumer<Reading> reading) {
-        if (line != null && line.open) {
-            line.requests.add(new Request(env.nanoTime(), reading));
-            line.asked.release();
-        }
+        ask(Round.FIRST, reading);
     }
 
     @Override
     public void readSecond(Reading first, Consumer<byte[]> readings) {
-        readFirst(second -> {
-            if (second.uuid.equals(first.uuid)) {
-                readings.accept(new Readings.Pair(first.uuid, first.executed, second.executed).encode());
+        ask(Round.SECOND, second -> {
+            if (second.primary.equals(first.primary)) {
+                readings.accept(new Readings.Pair(PrimaryId.of(first.primary), first.set, second.set).encode());
             }
         });
     }
 
     @Override
     public byte[] asBoth(Reading only) {
-        return new Readings.Pair(only.uuid, only.executed, only.executed).encode();
+        return new Readings.Pair(PrimaryId.of(only.primary), only.set, only.set).encode();
     }
 
     @Override
@@ -74,6 +79,13 @@ public final class PrimaryLine implements TwoReadings.Servers<PrimaryLine.Readin
     public void close() {
         ticker.cancel();
         drop();
+    }
+
+    private void ask(Round round, Consumer<Reading> reading) {
+        if (line != null && line.open) {
+            line.requests.add(new Request(env.nanoTime(), reading));
+            line.asked.add(round);
+        }
     }
 
     private void followPrimary() {
@@ -97,7 +109,7 @@ public final class PrimaryLine implements TwoReadings.Servers<PrimaryLine.Readin
         final SourceStatus.Primary primary;
         final Sessions sessions = new Sessions(env.config());
         final Deque<Request> requests = new ArrayDeque<>();
-        final Semaphore asked = new Semaphore(0);
+        final BlockingQueue<Round> asked = new LinkedBlockingQueue<>();
         final Thread thread;
         boolean open;
 
@@ -114,12 +126,12 @@ public final class PrimaryLine implements TwoReadings.Servers<PrimaryLine.Readin
         }
 
         private void serve() {
-            String uuid = Readings.uuidIn(primary.historyId());
+            String uuid = PrimaryId.of(primary.historyId()).uuid();
             try (Session session = sessions.open(primary.server(), uuid, TIMEOUT)) {
                 answer(() -> open = true);
                 while (true) {
-                    asked.acquire();
-                    Reading reading = new Reading(uuid, session.executed().toString());
+                    Gtids set = asked.take() == Round.FIRST ? session.begun(uuid) : session.executed();
+                    Reading reading = new Reading(primary.historyId(), set.toString());
                     answer(() -> requests.remove().callback.accept(reading));
                 }
             } catch (IOException | RuntimeException e) {

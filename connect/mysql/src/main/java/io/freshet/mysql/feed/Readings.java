@@ -1,7 +1,5 @@
 package io.freshet.mysql.feed;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.freshet.connect.api.Cursor;
 import io.freshet.connect.api.HistoryId;
 import io.freshet.connect.api.ProbeReadings;
@@ -17,15 +15,16 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Two readings of what a primary has executed. A transaction joins that set after it was sent and before it is acknowledged. So the first was
- * real between the rounds if the second adds none that changed a followed table.
+ * Two readings of a primary. The first has every transaction whose commit has begun, and so all that anybody can have seen. The second adds
+ * those that have since been executed, and so all that can have been acknowledged. The first was real between the rounds if none of those
+ * changed a followed table.
  */
 final class Readings implements ProbeReadings {
     private static final Codec<Pair> CODEC = Codec.of(Pair.class);
 
     /** What the probe sends. The sets are in MySQL's notation. */
     @Since(7)
-    record Pair(String uuid, String first, String second) {
+    record Pair(PrimaryId primary, String first, String second) {
         byte[] encode() {
             return CODEC.encode(this);
         }
@@ -42,18 +41,10 @@ final class Readings implements ProbeReadings {
     /** @param outbox gives that of the connection which feeds the log */
     Readings(byte[] encoded, Supplier<@Nullable Outbox> outbox) {
         Pair pair = CODEC.decode(encoded);
-        this.server = idOf(pair.uuid);
+        this.server = pair.primary.toHistoryId();
         this.first = Gtids.parse(pair.first);
-        this.second = Gtids.parse(pair.second);
+        this.second = Gtids.parse(pair.second).union(first);
         this.outbox = outbox;
-    }
-
-    static HistoryId idOf(String uuid) {
-        return new HistoryId(uuid.getBytes(UTF_8));
-    }
-
-    static String uuidIn(HistoryId id) {
-        return new String(id.bytes(), UTF_8);
     }
 
     Gtids second() {

@@ -45,7 +45,12 @@ final class Route {
     /** @param place the log's, or null if the servers are to be taken as they are */
     static Route choose(SourceDef source, Survey survey, Sessions sessions, @Nullable Place place)
             throws IOException, Stall {
-        Sighting primary = survey.primary(place == null ? Gtids.NONE : place.taken());
+        Place.Stamp last = place == null ? null : place.last();
+        Sighting primary = survey.primary(
+                place == null ? Gtids.NONE : place.taken(),
+                seen -> last == null
+                        ? seen.server().equals(source.servers().getFirst())
+                        : last.gtid().isFrom(seen.uuid()));
         requireSettings(primary);
         if (place != null) {
             prove(source, primary, sessions, place);
@@ -104,7 +109,7 @@ final class Route {
      * @param taken by the stream
      */
     void require(Survey survey, Gtids taken) throws Stall {
-        Sighting now = survey.primary(primary.executed());
+        Sighting now = survey.primary(primary.executed(), seen -> seen.uuid().equals(primary.uuid()));
         if (!now.continues(primary) || survey.after(read).isEmpty()) {
             throw Stall.movingOn("a server has been out of sight, or another is the primary");
         }
@@ -114,7 +119,7 @@ final class Route {
             throw Stall.movingOn(read + " has transactions that are not in its log");
         }
         if (!read.equals(primary)
-                && !survey.after(read).orElseThrow().settings().equals(read.settings())) {
+                && !survey.after(read).orElseThrow().settings().isLike(read.settings())) {
             throw Stall.movingOn("the settings of " + read + " have changed");
         }
         if (System.nanoTime() - earlierNanos >= PROBATION.toNanos()) {

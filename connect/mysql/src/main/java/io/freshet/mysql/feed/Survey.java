@@ -1,11 +1,13 @@
 package io.freshet.mysql.feed;
 
+import io.freshet.connect.api.Confidential;
 import io.freshet.connect.api.Stall;
 import io.freshet.mysql.server.Gtids;
 import io.freshet.mysql.server.Sighting;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * What a source's servers have lately said, and what follows from it. MySQL has no timelines: the primary is the server that takes writes.
@@ -14,28 +16,35 @@ import java.util.Optional;
  */
 record Survey(List<Sighting> answering, List<String> silences) {
     /**
-     * Of several that take writes, the one that has all that the others have and more. Failing that, the only one that has all that was taken.
+     * A replica may take writes by mistake, and its readings would be too early. So of several, it is the only one that has commits of its
+     * own which another lacks; if none has, the only one that doesn't replicate; and else the last primary.
      *
      * @param taken by the stream, before the servers were asked
      */
-    Sighting primary(Gtids taken) throws Stall {
-        List<Sighting> writable = answering.stream()
-                .filter(seen -> seen.writable() && seen.equals(firstWith(seen.uuid())))
-                .toList();
+    Sighting primary(Gtids taken, Predicate<Sighting> wasPrimary) throws Stall {
+        List<Sighting> writable = those(answering, seen -> seen.writable() && seen.equals(firstWith(seen.uuid())));
         if (writable.isEmpty()) {
             throw Stall.waiting(
                     silences.isEmpty() ? "every listed server is read_only" : String.join(", and ", silences));
         }
-        List<Sighting> whole =
-                writable.stream().filter(seen -> seen.known().covers(taken)).toList();
-        List<Sighting> left = whole.isEmpty() ? writable : whole;
-        List<Sighting> furthest = left.stream()
-                .filter(seen -> left.stream().allMatch(other -> seen.known().covers(other.executed())))
-                .toList();
-        if (furthest.size() != 1) {
+        List<Sighting> able =
+                those(writable, seen -> silences.isEmpty() || !seen.settings().replicates() || wasPrimary.test(seen));
+        if (able.isEmpty()) {
+            throw Stall.waiting(String.join(", and ", silences) + ". If "
+                    + Confidential.mark(writable.getFirst().server()) + " has been promoted, run STOP REPLICA there");
+        }
+        List<Sighting> whole = preferring(able, seen -> seen.known().covers(taken));
+        List<Sighting> ahead = those(
+                whole,
+                seen -> whole.stream()
+                        .anyMatch(other -> !other.known().covers(seen.executed().from(seen.uuid()))));
+        List<Sighting> best = ahead.isEmpty()
+                ? preferring(preferring(whole, seen -> !seen.settings().replicates()), wasPrimary)
+                : ahead;
+        if (best.size() != 1) {
             throw Stall.waiting("several listed servers take writes: set read_only on all but the primary");
         }
-        return furthest.getFirst();
+        return best.getFirst();
     }
 
     /** The furthest replica that can go on from a set of transactions, once it has them. */
@@ -60,6 +69,15 @@ record Survey(List<Sighting> answering, List<String> silences) {
                 && seen.settings().objections().isEmpty()
                 && seen.settings().asReplica().isEmpty()
                 && ahead.equals(ahead.from(primary.uuid()));
+    }
+
+    private static List<Sighting> those(List<Sighting> all, Predicate<Sighting> test) {
+        return all.stream().filter(test).toList();
+    }
+
+    /** Those that pass, or all if none does. */
+    private static List<Sighting> preferring(List<Sighting> all, Predicate<Sighting> test) {
+        return all.stream().anyMatch(test) ? those(all, test) : all;
     }
 
     /** Two addresses may lead to one server. */

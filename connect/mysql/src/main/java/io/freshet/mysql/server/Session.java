@@ -80,6 +80,17 @@ public final class Session implements AutoCloseable {
         return Gtids.parse(value("SELECT @@global.gtid_owned"));
     }
 
+    /**
+     * Those that it has executed, and those of its own that it is committing. One that it only applies is owned from its start.
+     *
+     * @param uuid the server's
+     */
+    public Gtids begun(String uuid) throws IOException {
+        List<String> sets =
+                rows("SELECT @@global.gtid_owned, @@global.gtid_executed").getFirst();
+        return Gtids.parse(sets.getFirst()).from(uuid).union(Gtids.parse(sets.getLast()));
+    }
+
     /** Says whether the server has executed these, after waiting up to a second. */
     public boolean awaitExecuted(Gtids wanted) throws IOException {
         return value("SELECT WAIT_FOR_EXECUTED_GTID_SET('" + wanted + "', 1)").equals("0");

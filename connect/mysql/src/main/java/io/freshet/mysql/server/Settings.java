@@ -13,9 +13,14 @@ import java.util.stream.Stream;
  * @param objections why it can't be followed, each with what mends that
  * @param asReplica further ones, unless it is the primary
  * @param logsCascades whether its log has the rows that foreign keys change
+ * @param replicates whether it receives another server's log, or is trying to
  */
 public record Settings(
-        boolean isOfKnownVersion, List<String> objections, List<String> asReplica, boolean logsCascades) {
+        boolean isOfKnownVersion,
+        List<String> objections,
+        List<String> asReplica,
+        boolean logsCascades,
+        boolean replicates) {
     private static final int ACCESS_DENIED = 1227;
 
     private record Need(String name, String value, String remedy) {
@@ -47,6 +52,9 @@ public record Settings(
 
     private static final int FILTERS = 6;
 
+    /** That of {@code Replica_IO_Running}. */
+    private static final int RECEIVER_RUNNING = 10;
+
     public static Settings of(Session session, String database) throws IOException {
         String names = Stream.concat(
                         Stream.of("version", NATIVE_KEYS, NAME_CASE),
@@ -60,6 +68,7 @@ public record Settings(
                     false,
                     List.of("is of version " + version + ", and Freshet follows MySQL 8.4 and 9"),
                     List.of(),
+                    false,
                     false);
         }
         List<String> objections = unmet(OF_ALL, values);
@@ -68,6 +77,7 @@ public record Settings(
             objections.add(
                     "has " + NAME_CASE + " = 2, under which its log and its catalog may spell a name differently");
         }
+        List<List<String>> channels = List.of();
         try {
             session.rows("SHOW REPLICAS");
             for (List<String> status : session.rows("SHOW BINARY LOG STATUS")) {
@@ -78,7 +88,8 @@ public record Settings(
                             "leaves the database out of its log: start it without binlog-do-db and binlog-ignore-db");
                 }
             }
-            if (session.rows("SHOW REPLICA STATUS").stream().anyMatch(Settings::hasFilters)) {
+            channels = session.rows("SHOW REPLICA STATUS");
+            if (channels.stream().anyMatch(Settings::hasFilters)) {
                 asReplica.add("filters what it replicates: start it without the replicate-* options, or leave it out");
             }
         } catch (IOException e) {
@@ -89,7 +100,20 @@ public record Settings(
                     "keeps its log from Freshet's user: run GRANT REPLICATION SLAVE, REPLICATION CLIENT ON *.* TO "
                             + session.account());
         }
-        return new Settings(true, objections, asReplica, "OFF".equals(values.get(NATIVE_KEYS)));
+        return new Settings(
+                true,
+                objections,
+                asReplica,
+                "OFF".equals(values.get(NATIVE_KEYS)),
+                channels.stream()
+                        .anyMatch(status -> !status.get(RECEIVER_RUNNING).equals("No")));
+    }
+
+    /** Whether a stream that began under the other may go on. */
+    public boolean isLike(Settings other) {
+        return objections.equals(other.objections)
+                && asReplica.equals(other.asReplica)
+                && logsCascades == other.logsCascades;
     }
 
     /** A setting that the server lacks has been fixed at the value that is needed. */

@@ -10,7 +10,7 @@ import java.util.List;
  *
  * @param known what it has executed, and what it is committing or applying
  * @param purged what its log no longer has
- * @param watch counts its lookout's sessions. A server can't be restored while one lasts.
+ * @param watch tells its lookout's sessions apart. A server can't be restored while one lasts.
  * @param atNanos when it was asked
  */
 public record Sighting(

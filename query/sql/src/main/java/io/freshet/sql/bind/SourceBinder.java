@@ -41,7 +41,7 @@ final class SourceBinder {
             String missing = "source \"" + name + "\" does not exist";
             if (catalog.sources().contains(name)) {
                 throw new SqlException(
-                        SqlState.WRONG_OBJECT_TYPE, "source \"" + name + "\" is built in, not a PostgreSQL source");
+                        SqlState.WRONG_OBJECT_TYPE, "source \"" + name + "\" is built in, and follows no server");
             }
             if (statement.action() instanceof SourceStatement.Drop drop && drop.ifExists()) {
                 return DefinitionBinder.skip(statement.tag(), missing);

@@ -1,6 +1,7 @@
 package io.freshet.gateway.cluster;
 
 import io.freshet.connect.api.Connectors;
+import io.freshet.connect.api.Cursor;
 import io.freshet.connect.capture.log.CaptureClient;
 import io.freshet.connect.sinks.SinkAdmin;
 import io.freshet.controller.client.CatalogWriter;
@@ -38,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -166,8 +168,43 @@ public final class Cluster {
                         : Futures.againAfter(job.sleep(START_POLL)));
     }
 
-    /** Waits for what {@link #minFrontier} must know before these sources are read: whether a failover has given its positions to other commits. */
+    /** Gives a position that has a place of a source's upstream, once its log has that. */
+    public CompletableFuture<Long> positionOf(Job job, SourceDef source, String place) {
+        Predicate<Cursor> hasIt = connectors.of(source).awaited(source, catalog(), place);
+        CompletableFuture<Long> position = job.newWait();
+        capture(source).awaitCursor(hasIt, position);
+        return position;
+    }
+
+    /** Waits until {@link #minFrontier} has the positions of the sets of GTIDs that the session has given for these sources. */
+    public CompletableFuture<Done> findPlaces(Job job, Settings settings, List<String> sources) {
+        return Futures.inTurn(
+                settings.unfoundPlaces().entrySet().stream()
+                        .filter(place -> sources.contains(place.getKey()))
+                        .toList(),
+                place -> positionOf(job, followed(place.getKey()), place.getValue())
+                        .thenAccept(position -> settings.noteFound(place.getKey(), position)));
+    }
+
+    private SourceDef followed(String name) {
+        return catalog()
+                .followed(name)
+                .orElseThrow(() -> new SqlException(
+                        SqlState.INVALID_PARAMETER_VALUE,
+                        "freshet.min_frontier has GTIDs for source \"" + name + "\", which is built in"));
+    }
+
+    /**
+     * Waits for what {@link #minFrontier} must know before these sources are read: where its GTIDs are, and whether a failover has given
+     * its positions to other commits.
+     */
     public CompletableFuture<Done> checkHistories(Job job, Settings settings, Supplier<List<String>> read) {
+        return settings.unfoundPlaces().isEmpty()
+                ? checkPositions(job, settings, read)
+                : findPlaces(job, settings, read.get()).thenCompose(_ -> checkPositions(job, settings, read));
+    }
+
+    private CompletableFuture<Done> checkPositions(Job job, Settings settings, Supplier<List<String>> read) {
         if (settings.uncheckedSources().isEmpty() || catalog().followed().isEmpty()) {
             return Futures.done();
         }

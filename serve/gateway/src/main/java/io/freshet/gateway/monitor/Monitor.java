@@ -139,7 +139,10 @@ public final class Monitor {
         List<SourceState> sources = catalog.sources().stream()
                 .map(name -> catalog.followed(name)
                         .map(followed -> SourceState.ofFollowed(
-                                followed, cluster.capture(followed).status(), heads))
+                                name,
+                                cluster.connectors().of(followed).hasSlots(),
+                                cluster.capture(followed).status(),
+                                heads))
                         .orElseGet(() -> SourceState.of(name, nodes, heard, heads)))
                 .toList();
         return new Sample(

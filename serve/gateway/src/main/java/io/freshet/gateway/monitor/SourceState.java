@@ -3,7 +3,6 @@ package io.freshet.gateway.monitor;
 import io.freshet.connect.api.SourceStatus;
 import io.freshet.gateway.auth.User;
 import io.freshet.plan.Catalog;
-import io.freshet.plan.SourceDef;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.roll.Heard;
 import java.util.List;
@@ -44,7 +43,7 @@ public record SourceState(
             @Nullable Long behindBytes,
             @Nullable Long slotBytes) {}
 
-    /** Only a superuser learns where PostgreSQL's servers are. */
+    /** Only a superuser learns where a source's servers are. */
     SourceState seenBy(User user, Catalog catalog) {
         if (capture == null) {
             return this;
@@ -61,8 +60,7 @@ public record SourceState(
     }
 
     /** A followed source, whose status is null if the capture nodes don't answer. */
-    static SourceState ofFollowed(SourceDef source, @Nullable SourceStatus status, HeadHistory heads) {
-        String name = source.name();
+    static SourceState ofFollowed(String name, boolean hasSlots, @Nullable SourceStatus status, HeadHistory heads) {
         SourceStatus.Primary primary = status == null ? null : status.primary();
         Capture capture = status == null
                 ? new Capture("unknown", "the capture nodes have no leader", null, null, null)
@@ -75,7 +73,7 @@ public record SourceState(
                         primary == null || !primary.answers() || status.replayed() == 0
                                 ? null
                                 : Long.valueOf(Math.max(primary.position() - status.replayed(), 0)),
-                        source.servers().isEmpty() ? null : Long.valueOf(status.slotBytes()));
+                        hasSlots ? Long.valueOf(status.slotBytes()) : null);
         return new SourceState(
                 name, heads.head(name), heads.rate(name), primary != null && primary.answers(), List.of(), capture);
     }

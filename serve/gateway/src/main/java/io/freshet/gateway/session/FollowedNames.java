@@ -58,7 +58,7 @@ final class FollowedNames {
                         .plan(job, statement, session.transactions.current(), session.settings.zone()));
         return Futures.attempt(planning)
                 .exceptionallyCompose(failure -> lacksLabel(failure)
-                        ? awaitLabels(job).thenCompose(_ -> planning.get())
+                        ? findPlaces(job).thenCompose(_ -> awaitLabels(job)).thenCompose(_ -> planning.get())
                         : CompletableFuture.failedFuture(failure))
                 .exceptionallyCompose(failure -> afterFailure(job, failure));
     }
@@ -92,7 +92,7 @@ final class FollowedNames {
     private CompletableFuture<Planned> afterFailure(Job job, Throwable failure) {
         boolean missing = Futures.hasState(failure, SqlState.UNDEFINED_TABLE)
                 || Futures.hasState(failure, SqlState.UNDEFINED_COLUMN);
-        return (missing ? reach(job, awaited(followedSources())) : Futures.done())
+        return (missing ? findPlaces(job).thenCompose(_ -> reach(job, awaited(followedSources()))) : Futures.done())
                 .thenCompose(_ -> CompletableFuture.failedFuture(failure));
     }
 
@@ -168,6 +168,11 @@ final class FollowedNames {
     /** A source that is behind is waited for only if the session asks for that, or its primary doesn't vouch for the names. */
     private CompletableFuture<Done> catchUp(Job job, UsedNames names, Moment fresh) {
         String source = names.source().name();
+        if (session.settings.unfoundPlaces().containsKey(source)) {
+            return session.cluster
+                    .findPlaces(job, session.settings, List.of(source))
+                    .thenCompose(_ -> catchUp(job, names, fresh));
+        }
         Frontier wanted = awaited(List.of(source));
         if (fresh.frontier().has(source)) {
             return fresh.frontier().covers(wanted) ? Futures.done() : reach(job, wanted);
@@ -253,6 +258,10 @@ final class FollowedNames {
         return session.cluster.catalog().followed().stream()
                 .map(SourceDef::name)
                 .toList();
+    }
+
+    private CompletableFuture<Done> findPlaces(Job job) {
+        return session.cluster.findPlaces(job, session.settings, followedSources());
     }
 
     private Frontier awaited(List<String> sources) {

@@ -1,6 +1,5 @@
 package io.freshet.gateway.settings;
 
-import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.value.SessionZones;
@@ -41,7 +40,8 @@ public enum Setting {
     FRONTIER_ON_ROWS("freshet.frontier_on_rows", "on", false, Values::bool),
     LAG_MS("freshet.lag_ms", "", true, null),
     LAST_COMMIT("freshet.last_commit", "", true, null),
-    MIN_FRONTIER("freshet.min_frontier", "", false, text -> Frontier.parse(text).toString()),
+    MIN_FRONTIER(
+            "freshet.min_frontier", "", false, text -> LeastFrontier.parse(text).toString()),
     PREPARE("freshet.prepare", "default", false, Values::boolOrDefault),
     PROGRESS_INTERVAL("freshet.progress_interval", "1000", false, text -> Long.toString(Values.millis(text))),
     /**

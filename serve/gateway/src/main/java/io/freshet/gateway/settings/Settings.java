@@ -62,6 +62,8 @@ public final class Settings implements AutoCloseable {
     private @Nullable String zone;
     private @Nullable String role;
     private List<String> searchPath = Catalog.DEFAULT_PATH;
+    private LeastFrontier least = LeastFrontier.parse("");
+    private Map<String, String> unfoundPlaces = Map.of();
     private Frontier minFrontier = Frontier.EMPTY;
     private List<String> uncheckedSources = List.of();
 
@@ -274,6 +276,23 @@ public final class Settings implements AutoCloseable {
         return minFrontier;
     }
 
+    /** Has the session's later reads reflect this frontier too. */
+    public void raiseMinFrontier(Frontier reached) {
+        set(Setting.MIN_FRONTIER.sqlName(), least.join(reached).toString(), false);
+    }
+
+    /** By source, the sets of GTIDs in the setting that {@link #minFrontier} does not have yet. */
+    public Map<String, String> unfoundPlaces() {
+        return unfoundPlaces;
+    }
+
+    public void noteFound(String source, long position) {
+        Map<String, String> others = new HashMap<>(unfoundPlaces);
+        others.remove(source);
+        unfoundPlaces = others;
+        minFrontier = minFrontier.join(Frontier.of(source, position));
+    }
+
     /** The sources of {@link #minFrontier} whose histories have not been checked since it was set. */
     public List<String> uncheckedSources() {
         return uncheckedSources;
@@ -322,14 +341,17 @@ public final class Settings implements AutoCloseable {
         searchPath = isChosen(Setting.SEARCH_PATH) ? Values.names(get(Setting.SEARCH_PATH)) : Catalog.DEFAULT_PATH;
         zone = SessionZones.unlessUtc(get(Setting.TIME_ZONE));
         readOnlyByDefault = get(Setting.DEFAULT_READ_ONLY).equals("on");
-        Frontier least = Frontier.parse(get(Setting.MIN_FRONTIER)).withoutLabels();
-        if (!least.equals(minFrontier)) {
-            uncheckedSources = least.sources().stream()
+        LeastFrontier asked = LeastFrontier.parse(get(Setting.MIN_FRONTIER));
+        if (!asked.equals(least)) {
+            Frontier positions = asked.positions().withoutLabels();
+            uncheckedSources = positions.sources().stream()
                     .filter(source -> uncheckedSources.contains(source)
                             || !minFrontier.has(source)
-                            || minFrontier.position(source) != least.position(source))
+                            || minFrontier.position(source) != positions.position(source))
                     .toList();
-            minFrontier = least;
+            least = asked;
+            unfoundPlaces = asked.places();
+            minFrontier = positions;
         }
     }
 
@@ -341,7 +363,7 @@ public final class Settings implements AutoCloseable {
         }
         String accepted = known.map(setting -> setting.accept(value)).orElse(value);
         if (known.equals(Optional.of(Setting.MIN_FRONTIER))) {
-            requireSources(Frontier.parse(accepted));
+            requireSources(LeastFrontier.parse(accepted));
         } else if (known.equals(Optional.of(Setting.ROLE)) && !accepted.equals(Setting.ROLE.initial())) {
             checkRole.accept(accepted);
         }
@@ -349,8 +371,8 @@ public final class Settings implements AutoCloseable {
     }
 
     /** A read would ignore a misspelt source, and so not wait for the write that the client means. */
-    private void requireSources(Frontier frontier) {
-        for (String source : frontier.withoutTime().withoutLabels().sources()) {
+    private void requireSources(LeastFrontier frontier) {
+        for (String source : frontier.sources()) {
             if (!isSource.test(source)) {
                 throw new SqlException(
                         SqlState.INVALID_PARAMETER_VALUE,

@@ -6,7 +6,6 @@ import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.gateway.async.Job;
-import io.freshet.gateway.settings.Setting;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.SourceDef;
 import java.util.List;
@@ -32,22 +31,9 @@ final class SourceFunctions {
                 .filter(_ -> caller.user().sources(catalog).contains(name))
                 .orElseThrow(() ->
                         new SqlException(SqlState.UNDEFINED_OBJECT, "there is no followed source \"" + name + "\""));
-        CompletableFuture<Long> position = job.newWait();
-        caller.cluster()
-                .capture(source)
-                .awaitCursor(
-                        caller.cluster()
-                                .connectors()
-                                .of(source)
-                                .awaited(source, catalog, arguments.get(1).text()),
-                        position);
-        return position.thenApply(head -> {
+        return caller.cluster().positionOf(job, source, arguments.get(1).text()).thenApply(head -> {
             Frontier reached = Frontier.of(name, head);
-            caller.settings()
-                    .set(
-                            Setting.MIN_FRONTIER.sqlName(),
-                            caller.settings().minFrontier().join(reached).toString(),
-                            false);
+            caller.settings().raiseMinFrontier(reached);
             return Datum.of(reached.toString());
         });
     }

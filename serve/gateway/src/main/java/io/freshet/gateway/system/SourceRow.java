@@ -53,6 +53,7 @@ record SourceRow(
             .column("snapshot_rows", SqlType.INT8, row -> row.ofSnapshot(SourceStatus::snapshotRows))
             .column("snapshot_percent", SqlType.INT8, row -> row.ofSnapshot(status -> (long) status.snapshotPercent()))
             .column("left_out", SqlType.TEXT.array(), row -> row.showsServers ? row.of(SourceStatus::leftOut) : null)
+            .column("gtids", SqlType.TEXT, row -> row.of(SourceStatus::place))
             .build();
 
     private static CompletableFuture<List<SourceRow>> fetch(Caller caller, Job job) {

@@ -244,8 +244,7 @@ public final class MomentFinder {
         // An attempt wakes every voter of every source, whereas a glance asks only the primaries.
         for (Source source : sources) {
             source.glance(position -> {
-                if (position == SourceProbe.UNKNOWN_POSITION
-                        || !log.heads().covers(Frontier.of(source.name(), position))) {
+                if (!log.heads().covers(Frontier.of(source.name(), position))) {
                     movedAtMicros = tickMicros.getAsLong();
                     attempt();
                 }

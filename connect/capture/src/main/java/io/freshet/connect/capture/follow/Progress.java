@@ -57,7 +57,8 @@ record Progress(
                 copies.percent(),
                 Stream.of(servers.leftOut(), copies.troubles(), failures)
                         .flatMap(List::stream)
-                        .toList());
+                        .toList(),
+                servers.place());
     }
 
     private static String titleOf(Revision.Snapshot snapshot) {

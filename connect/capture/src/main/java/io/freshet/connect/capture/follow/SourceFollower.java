@@ -95,7 +95,7 @@ public final class SourceFollower implements Feeder {
         this.link = last == null
                 ? connector.link(env, source, new Host())
                 : connector.relink(last, env, source, new Host());
-        this.meters = new SourceMeters(env.metrics(), source, !source.servers().isEmpty());
+        this.meters = new SourceMeters(env.metrics(), source, connector.hasSlots());
         this.reporter = env.every(REPORT_PERIOD, this::report);
         this.hasLeftovers = intake.isInTransaction();
         this.current = newTry();
