@@ -9,7 +9,7 @@
     <relativePath>../..</relativePath>
   </parent>
   <artifactId>freshet-servers</artifactId>
-  <description>Real PostgreSQL servers on this machine.</description>
+  <description>Real PostgreSQL, MySQL and Kafka servers on this machine.</description>
 
   <dependencies>
     <dependency>

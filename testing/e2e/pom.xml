@@ -13,12 +13,6 @@
 
   <dependencies>
     <dependency>
-      <groupId>org.mariadb.jdbc</groupId>
-      <artifactId>mariadb-java-client</artifactId>
-      <version>3.5.11</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
       <groupId>io.freshet</groupId>
       <artifactId>freshet-cli</artifactId>
       <version>${project.version}</version>

@@ -78,6 +78,9 @@ public final class Report {
         values.put(VOID, meters.lateness().whyVoid().orElse(null));
         addSetup(options, lumen.preparation(), meters.window().seconds());
         values.put("postgres", primaries == null ? null : primaries.withHold() ? "with the hold" : "read twice");
+        if (primaries != null && !primaries.inMysql().isEmpty()) {
+            values.put("mysql", String.join(",", primaries.inMysql()));
+        }
         if (options.heavyViews() > 0) {
             values.put("heavy_views", options.heavyViews());
             values.put("subscribers", lumen.dispatchers().count());

@@ -18,7 +18,6 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -214,21 +213,10 @@ public final class PostgresServer implements AutoCloseable {
 
     @Override
     public synchronized void close() {
-        if (!Files.exists(folder)) {
-            return;
+        if (Files.exists(data.resolve("postmaster.pid"))) {
+            stop("immediate");
         }
-        try {
-            if (Files.exists(data.resolve("postmaster.pid"))) {
-                stop("immediate");
-            }
-            try (Stream<Path> files = Files.walk(folder)) {
-                for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-                    Files.delete(file);
-                }
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        Folders.delete(folder);
     }
 
     private void initialise() throws IOException {

@@ -1,5 +1,5 @@
 /**
- * Real PostgreSQL servers on this machine, for {@code bench --postgres} and for tests. If PostgreSQL can't be found or
+ * Real PostgreSQL, MySQL and Kafka servers on this machine, for {@code bench} and for tests. If one can't be found or
  * started, that is an error. Safe on any thread.
  */
 @NullMarked

@@ -53,7 +53,7 @@ public final class Gateways {
         this.dedicated = Map.copyOf(dedicated);
     }
 
-    /** These gateways for the readers, and PostgreSQL for the writers if {@code theirs} is not null. */
+    /** These gateways for the readers, and other databases for the writers if {@code theirs} is not null. */
     public Gateways writingTo(@Nullable Primaries theirs) {
         return new Gateways(shared, dedicated, silence, theirs, failed);
     }
@@ -105,7 +105,9 @@ public final class Gateways {
     }
 
     List<Endpoint> forWriters(Source source) {
-        return primaries == null ? dedicated.getOrDefault(source, shared) : List.of(primaries.endpoint(source));
+        return primaries != null && primaries.of(source) instanceof PostgresPrimary postgres
+                ? List.of(postgres.endpoint())
+                : dedicated.getOrDefault(source, shared);
     }
 
     /** Says that a scenario is about to kill this gateway, so its subscribers' way back is reported apart. */

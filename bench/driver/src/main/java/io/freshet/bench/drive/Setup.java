@@ -8,7 +8,6 @@ import io.freshet.bench.data.Table;
 import io.freshet.bench.data.Workload;
 import io.freshet.bench.measure.Clock;
 import io.freshet.bench.verify.History;
-import io.freshet.bench.wire.Endpoint;
 import io.freshet.core.Frontier;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -74,13 +73,17 @@ public final class Setup {
                     if (history != null) {
                         history.loaded(table, lines);
                     }
-                    Endpoint server = primaries == null ? gateways.pick(turn) : primaries.endpoint(table.source());
-                    try (Connection connection = server.connect()) {
-                        Frontier position = copy(connection, copy.table(table), lines);
-                        progress.busyWith(table.qualifiedName());
-                        progress.advance(piece.to() - piece.from());
-                        return position;
+                    Frontier position = Frontier.EMPTY;
+                    if (primaries == null) {
+                        try (Connection connection = gateways.pick(turn).connect()) {
+                            position = copy(connection, copy.table(table), lines);
+                        }
+                    } else {
+                        primaries.of(table.source()).load(table, lines);
                     }
+                    progress.busyWith(table.qualifiedName());
+                    progress.advance(piece.to() - piece.from());
+                    return position;
                 })
                 .stream()
                 .reduce(Frontier.EMPTY, Frontier::join);

@@ -79,6 +79,7 @@ public final class Writers implements AutoCloseable {
     private final ToLongBiFunction<PgConnection, Source> positionOfLastCommit;
     private final Loops loops;
     private final List<Lane> lanes = new ArrayList<>();
+    private final Map<Source, MysqlWriters> inMysql = new EnumMap<>(Source.class);
     private final Settler settler;
     private final AtomicLong unfinished = new AtomicLong();
     private final LongAdder retries = new LongAdder();
@@ -112,6 +113,13 @@ public final class Writers implements AutoCloseable {
     }
 
     public void start(SplittableRandom random) {
+        Primaries primaries = gateways.primaries();
+        for (Source source : traffic.workload().sources()) {
+            if (primaries != null && primaries.of(source) instanceof MysqlPrimary mysql) {
+                long sessions = Math.round(rate * ROOM_SECONDS * source.share());
+                inMysql.put(source, new MysqlWriters(run, mysql, Math.clamp(sessions, 4, Primaries.MOST_CONNECTIONS)));
+            }
+        }
         for (EventLoop loop : loops.all()) {
             lanes.add(new Lane(loop, random.split()));
         }
@@ -194,6 +202,7 @@ public final class Writers implements AutoCloseable {
     @Override
     public void close() {
         settler.close();
+        inMysql.values().forEach(MysqlWriters::close);
         loops.close();
     }
 
@@ -251,6 +260,9 @@ public final class Writers implements AutoCloseable {
             this.loop = loop;
             this.pacer = new Pacer(loop, random, this, run);
             for (Source source : traffic.workload().sources()) {
+                if (inMysql.containsKey(source)) {
+                    continue;
+                }
                 Pool.Limits limits = gateways.limits(
                         run.copy(), connections(source, ROOM_SECONDS), connections(source, MOST_ROOM_SECONDS));
                 pools.put(
@@ -301,7 +313,8 @@ public final class Writers implements AutoCloseable {
 
         String sql(Statement statement) {
             return statements.computeIfAbsent(
-                    statement, plain -> run.copy().sql(plain.sql()) + (toPostgres ? Primaries.RETURNING_XID : ""));
+                    statement,
+                    plain -> run.copy().sql(plain.sql()) + (toPostgres ? PostgresPrimary.RETURNING_XID : ""));
         }
 
         void submit(Commit commit, long due) {
@@ -322,7 +335,7 @@ public final class Writers implements AutoCloseable {
         }
 
         boolean hasRoomFor(Commit commit) {
-            return poolFor(commit).hasRoom();
+            return inMysql.containsKey(commit.source()) || poolFor(commit).hasRoom();
         }
 
         Pool poolFor(Commit commit) {
@@ -366,7 +379,7 @@ public final class Writers implements AutoCloseable {
     }
 
     /** One commit, through all its attempts. Statements before one Sync are one transaction. */
-    private final class Write implements Pool.Job, Settler.Doubt {
+    private final class Write implements Pool.Job, MysqlWriters.Job, Settler.Doubt {
         private final Lane lane;
         private final Commit commit;
         private final long due;
@@ -383,11 +396,16 @@ public final class Writers implements AutoCloseable {
         }
 
         void enqueue() {
-            lane.poolFor(commit).submit(this);
+            MysqlWriters mysql = inMysql.get(commit.source());
+            if (mysql == null) {
+                lane.poolFor(commit).submit(this);
+            } else {
+                mysql.submit(this);
+            }
         }
 
         @Override
-        public boolean send(PgConnection connection) {
+        public boolean begin() {
             if (stopping) {
                 lane.abandon(due);
                 unfinished.decrementAndGet();
@@ -395,6 +413,19 @@ public final class Writers implements AutoCloseable {
             }
             sentAt = Clock.now();
             run.meters().sendDelay().finished(due, sentAt);
+            return true;
+        }
+
+        @Override
+        public void savedAs(long id) {
+            foundAt(id);
+        }
+
+        @Override
+        public boolean send(PgConnection connection) {
+            if (!begin()) {
+                return false;
+            }
             rowsChanged = 0;
             for (Change change : commit.changes()) {
                 List<Column> parameters = change.statement().parameters();

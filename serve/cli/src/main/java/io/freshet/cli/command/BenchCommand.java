@@ -114,7 +114,7 @@ final class BenchCommand extends LumenCommand {
     private final BigOptions big = new BigOptions();
 
     @Mixin
-    private final PostgresOptions postgres = new PostgresOptions();
+    private final DatabaseOptions postgres = new DatabaseOptions();
 
     @Mixin
     private final SinkOptions sinks = new SinkOptions();

@@ -3,6 +3,7 @@ package io.freshet.e2e.mysql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.e2e.TestCluster;
+import io.freshet.servers.MysqlServer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -11,10 +12,6 @@ import org.junit.jupiter.api.Test;
 
 /** Times the first copy of a table of {@code -Dmysql.millions} rows, over TLS. It runs only when it is named. */
 class MysqlCopyBenchmark {
-    private static final String FILL = """
-            INSERT INTO shop.t WITH RECURSIVE s(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM s WHERE i < 999)
-            SELECT g, g %% 50000, g %% 100000 / 100, timestamp '2026-01-01 00:00:00' + INTERVAL g SECOND, left(repeat(hex(g * 7919), 9), 10 + g %% 20)
-            FROM (SELECT %d000000 + a.i * 1000 + b.i AS g FROM s a, s b ORDER BY 1) numbers""";
     private static final String TOTALS = "SELECT count(*), sum(amount), sum(length(note)), max(at) FROM %s.t";
 
     @Test
@@ -28,12 +25,12 @@ class MysqlCopyBenchmark {
                     "CREATE TABLE shop.t (id bigint PRIMARY KEY, customer int, amount decimal(12, 2), at datetime, note varchar(40))");
             IntStream.range(0, millions)
                     .parallel()
-                    .forEach(million -> server.rows("SET sql_log_bin = 0", FILL.formatted(million)));
+                    .forEach(million -> server.rows("SET sql_log_bin = 0", fill(million)));
 
             long began = System.nanoTime();
             Shop.rows(
                     freshet,
-                    "CREATE SOURCE s FROM MYSQL (primary '" + server.url() + "')",
+                    "CREATE SOURCE s FROM MYSQL (primary '" + server.url("shop") + "')",
                     "SELECT freshet.wait_for('s', '')",
                     "SELECT 1 FROM s.t LIMIT 1");
             double seconds = (System.nanoTime() - began) / 1e9;
@@ -42,5 +39,12 @@ class MysqlCopyBenchmark {
                     millions, seconds, millions / seconds);
             assertThat(Shop.rows(freshet, TOTALS.formatted("s"))).isEqualTo(server.rows(TOTALS.formatted("shop")));
         }
+    }
+
+    private static String fill(int million) {
+        return """
+                INSERT INTO shop.t WITH RECURSIVE s(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM s WHERE i < 999)
+                SELECT g, g %% 50000, g %% 100000 / 100, timestamp '2026-01-01 00:00:00' + INTERVAL g SECOND, left(repeat(hex(g * 7919), 9), 10 + g %% 20)
+                FROM (SELECT %d000000 + a.i * 1000 + b.i AS g FROM s a, s b ORDER BY 1) numbers""".formatted(million);
     }
 }

@@ -3,6 +3,7 @@ package io.freshet.e2e.mysql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.e2e.TestCluster;
+import io.freshet.servers.MysqlServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -62,9 +63,9 @@ final class Shop implements AutoCloseable {
     }
 
     Shop follow(MysqlServer... replicas) {
-        String others = Stream.of(replicas).map(MysqlServer::url).collect(Collectors.joining(", "));
+        String others = Stream.of(replicas).map(replica -> replica.url("shop")).collect(Collectors.joining(", "));
         run("CREATE SOURCE %s FROM MYSQL (primary '%s'%s)"
-                .formatted(name, primary.url(), others.isEmpty() ? "" : ", replicas '" + others + "'"));
+                .formatted(name, primary.url("shop"), others.isEmpty() ? "" : ", replicas '" + others + "'"));
         return this;
     }
 
@@ -81,7 +82,7 @@ final class Shop implements AutoCloseable {
 
     /** The statement after which a session reads every commit so far. */
     String awaiting() {
-        return "SELECT freshet.wait_for('%s', '%s')".formatted(name, primary.executed());
+        return "SET freshet.min_frontier = '%s:%s'".formatted(name, primary.executed());
     }
 
     void assertSame(String query) {

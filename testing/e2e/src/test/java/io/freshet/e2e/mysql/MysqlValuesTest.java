@@ -4,6 +4,7 @@ import static io.freshet.e2e.mysql.Shop.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.servers.MysqlServer;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -17,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A value is MySQL's own, whether it was copied or came in the log, and text is equal and ordered as it is there. */
-class MysqlValuesSuite {
+class MysqlValuesTest {
     /** A type, a value in MySQL's SQL, and Freshet's text for it or the words of its error. */
     private static final List<String[]> VALUES =
             """
@@ -150,7 +151,12 @@ class MysqlValuesSuite {
         for (String column : COLLATIONS) {
             String ordered = "SELECT id FROM $.words ORDER BY " + column + ", id";
             assertThat(shop.read(ordered)).as(column).isEqualTo(shop.write(ordered.replace("$.", "")));
-            shop.assertSame("SELECT min(id), count(*) FROM $.words GROUP BY " + column);
+            // Unless it sorts, MySQL groups by a hash that parts some strings which it calls equal.
+            String groups = "min(id), count(*) FROM $.words GROUP BY " + column;
+            assertThat(shop.read("SELECT " + groups))
+                    .as(column)
+                    .containsExactlyInAnyOrderElementsOf(
+                            shop.write("SELECT SQL_BIG_RESULT " + groups.replace("$.", "")));
             shop.assertSame("SELECT count(*) FROM $.words a JOIN $.words b ON a.%1$s = b.%1$s WHERE a.%1$s > 'a'"
                     .formatted(column));
         }

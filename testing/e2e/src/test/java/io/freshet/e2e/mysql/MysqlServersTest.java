@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.e2e.TestCluster;
+import io.freshet.servers.MysqlClient;
+import io.freshet.servers.MysqlServer;
 import io.freshet.servers.Relay;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -18,7 +20,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** What a source asks of its servers, what it does when their history changes, and its part in real moments. */
-class MysqlServersSuite {
+class MysqlServersTest {
     private static final String TABLE = "CREATE TABLE t (id int PRIMARY KEY, n bigint); INSERT INTO t VALUES (1, 0)";
     private static final String ALL = "SELECT id, n FROM $.t";
 
@@ -32,11 +34,11 @@ class MysqlServersSuite {
                     "CREATE TABLE keyless (id int); CREATE TABLE old (id int PRIMARY KEY) ENGINE = MyISAM",
                     "SET GLOBAL binlog_row_image = MINIMAL",
                     "REVOKE ALL, GRANT OPTION FROM freshet");
-            assertThatThrownBy(() ->
-                            run("CREATE SOURCE picky FROM MYSQL (primary '" + MysqlServer.url(server.port()) + "')"))
+            assertThatThrownBy(() -> run("CREATE SOURCE picky FROM MYSQL (primary '"
+                            + MysqlServer.url(server.port(), "shop") + "')"))
                     .hasMessageContainingAll("08006", "TLS failed", "sslrootcert");
             assertThatThrownBy(() -> run("CREATE SOURCE picky FROM MYSQL (primary '"
-                            + server.url().replace("verify-ca", "verify-full") + "')"))
+                            + server.url("shop").replace("verify-ca", "verify-full") + "')"))
                     .hasMessageContaining("TLS failed");
             String message = assertThatThrownBy(shop::follow)
                     .hasMessageStartingWith("55000")
@@ -101,7 +103,8 @@ class MysqlServersSuite {
                 Relay relay = new Relay(server.port());
                 Shop shop = new Shop("reused", server)) {
             shop.write(TABLE);
-            run("CREATE SOURCE reused FROM MYSQL (primary '" + MysqlServer.url(relay.port()) + "?sslmode=disable')");
+            run("CREATE SOURCE reused FROM MYSQL (primary '" + MysqlServer.url(relay.port(), "shop")
+                    + "?sslmode=disable')");
             run("CREATE MATERIALIZED VIEW reused_v AS SELECT n FROM reused.t");
             shop.assertSame(ALL);
 
@@ -140,16 +143,17 @@ class MysqlServersSuite {
                 Shop a = new Shop("busy_a", near);
                 Shop b = new Shop("busy_b", far);
                 Connection own = Shop.freshet().connect(1);
-                Connection onA = near.connect();
-                Connection onB = far.connect()) {
+                MysqlClient onA = near.connect();
+                MysqlClient onB = far.connect()) {
             a.write(TABLE);
             b.write(TABLE);
             run(
                     "CREATE TABLE own.t (id int PRIMARY KEY, n bigint)",
                     "INSERT INTO own.t VALUES (1, 0)",
-                    "CREATE SOURCE busy_a FROM MYSQL (primary '" + MysqlServer.url(toNear.port())
+                    "CREATE SOURCE busy_a FROM MYSQL (primary '" + MysqlServer.url(toNear.port(), "shop")
                             + "?sslmode=disable')",
-                    "CREATE SOURCE busy_b FROM MYSQL (primary '" + MysqlServer.url(toFar.port()) + "?sslmode=disable')",
+                    "CREATE SOURCE busy_b FROM MYSQL (primary '" + MysqlServer.url(toFar.port(), "shop")
+                            + "?sslmode=disable')",
                     "CREATE MATERIALIZED VIEW with_a AS SELECT x.n AS first, y.n FROM own.t x, busy_a.t y",
                     "CREATE MATERIALIZED VIEW with_b AS SELECT x.n AS first, y.n FROM own.t x, busy_b.t y",
                     "CREATE MATERIALIZED VIEW with_both AS SELECT x.n AS first, y.n FROM busy_a.t x, busy_b.t y",
@@ -160,8 +164,8 @@ class MysqlServersSuite {
             List<CompletableFuture<Void>> writers = List.of(
                     repeat(ended, () -> {
                         Shop.rows(own, "UPDATE own.t SET n = n + 1");
-                        Shop.rows(onA, "UPDATE shop.t SET n = n + 1");
-                        Shop.rows(onB, "UPDATE shop.t SET n = n + 1");
+                        onA.rows("UPDATE shop.t SET n = n + 1");
+                        onB.rows("UPDATE shop.t SET n = n + 1");
                     }),
                     churn(ended, a),
                     churn(ended, b));

@@ -3,6 +3,7 @@ package io.freshet.e2e.mysql;
 import static io.freshet.e2e.mysql.Shop.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.servers.MysqlServer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,7 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * MySQL had. Now and then every table must equal MySQL's. Even seeds run on 8.4, and odd ones on 9.
  * More: {@code -Dmysql.first=SEED -Dmysql.seeds=N -Dmysql.steps=N}.
  */
-class MysqlSequencesSuite {
+class MysqlSequencesTest {
     private static final String STATE = """
             SELECT n, t.total, t.size, u.total AS u_total, u.size AS u_size FROM $.clock,
               (SELECT coalesce(sum(v * id), 0) AS total, count(*) AS size FROM $.t) t,

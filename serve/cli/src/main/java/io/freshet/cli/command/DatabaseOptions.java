@@ -4,8 +4,12 @@ import static io.freshet.cli.CommandException.require;
 
 import io.freshet.bench.data.Source;
 import io.freshet.bench.data.Workload;
+import io.freshet.bench.drive.MysqlPrimary;
+import io.freshet.bench.drive.PostgresPrimary;
 import io.freshet.bench.drive.Primaries;
+import io.freshet.bench.drive.Primary;
 import io.freshet.cli.CommandException;
+import io.freshet.servers.MysqlServer;
 import io.freshet.servers.PostgresCluster;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,12 +19,27 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options that put PostgreSQL clusters behind the benchmark's sources. */
-final class PostgresOptions implements AutoCloseable {
+/** The options that put PostgreSQL and MySQL servers behind the benchmark's sources. */
+final class DatabaseOptions implements AutoCloseable {
     /** Those of a server that takes real commits, at this rate. */
     private static final String[] SETTINGS = {
         "fsync = on", "full_page_writes = on", "max_connections = 400", "shared_buffers = 1GB", "max_wal_size = 8GB"
     };
+
+    private static final String[] MYSQL_OPTIONS = {
+        "--sync-binlog=1",
+        "--innodb-flush-log-at-trx-commit=1",
+        "--innodb-doublewrite=ON",
+        "--max-connections=400",
+        "--innodb-buffer-pool-size=1G",
+        "--innodb-redo-log-capacity=512M"
+    };
+
+    @Option(
+            names = "--mysql",
+            description =
+                    "With --postgres, put Lumen's carriers in a MySQL primary and replica, from $FRESHET_MYSQLD_9.")
+    private boolean mysql;
 
     @Option(
             names = "--postgres",
@@ -38,10 +57,12 @@ final class PostgresOptions implements AutoCloseable {
     private boolean hold;
 
     private final List<PostgresCluster> started = new ArrayList<>();
+    private final List<MysqlServer> startedMysql = new ArrayList<>();
     private @Nullable CoreSplit cores;
 
     boolean isUsed() {
         require(!hold || own || !given.isEmpty(), "--hold needs --postgres or --postgres-at");
+        require(!mysql || own, "--mysql needs --postgres");
         return own || !given.isEmpty();
     }
 
@@ -60,36 +81,47 @@ final class PostgresOptions implements AutoCloseable {
         require(
                 workload.sourceNames().containsAll(given.keySet()),
                 "the sources are " + String.join(",", workload.sourceNames()));
-        Map<Source, Primaries.Pair> pairs = new TreeMap<>();
+        require(!mysql || workload == Workload.LUMEN, "--mysql needs the lumen workload");
+        Map<Source, Primary> all = new TreeMap<>();
         for (Source source : workload.sources()) {
             String urls = given.get(source.sqlName());
             require(urls != null || own, "--postgres-at is missing for " + source.sqlName());
-            pairs.put(source, urls != null ? parse(urls) : cores == null ? start() : cores.onServersCores(this::start));
+            all.put(
+                    source,
+                    urls != null
+                            ? parse(source, urls)
+                            : cores == null ? start(source) : cores.onServersCores(() -> start(source)));
         }
-        return new Primaries(pairs, hold);
+        return new Primaries(all);
     }
 
     @Override
     public void close() {
         started.forEach(PostgresCluster::close);
+        startedMysql.forEach(MysqlServer::close);
     }
 
-    private Primaries.Pair start() {
+    private Primary start(Source source) {
         try {
+            if (mysql && source == Source.CARRIERS) {
+                startedMysql.add(MysqlServer.primary(9, MYSQL_OPTIONS));
+                startedMysql.add(new MysqlServer(9, MYSQL_OPTIONS));
+                return new MysqlPrimary(source, startedMysql.getFirst(), startedMysql.getLast());
+            }
             PostgresCluster cluster = new PostgresCluster(SETTINGS);
             started.add(cluster);
-            return new Primaries.Pair(
-                    cluster.primary().url("postgres"), cluster.standby().url("postgres"));
+            return new PostgresPrimary(
+                    source, cluster.primary().url("postgres"), cluster.standby().url("postgres"), hold);
         } catch (IllegalStateException e) {
             throw new CommandException(String.valueOf(e.getMessage()));
         }
     }
 
-    private static Primaries.Pair parse(String urls) {
+    private Primary parse(Source source, String urls) {
         String[] both = urls.split(",", -1);
         require(
                 both.length == 2 && Stream.of(both).allMatch(url -> url.matches("postgres(ql)?://.+@.+/.+")),
                 "--postgres-at takes two URLs like postgres://user:password@host:port/database");
-        return new Primaries.Pair(both[0], both[1]);
+        return new PostgresPrimary(source, both[0], both[1], hold);
     }
 }
