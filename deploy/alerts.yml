@@ -74,6 +74,13 @@ groups:
           summary: "Source {{ $labels.source }} will not go on until an operator acts"
           description: "The console, or waiting_for in freshet.sources, says why and what to do."
 
+      - alert: FreshetMysqlSourceStopped
+        expr: max by (job, source) (freshet_mysql_stopped) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Source {{ $labels.source }} will not go on until an operator acts"
+          description: "The console, or waiting_for in freshet.sources, says why and what to do."
+
       - alert: FreshetKafkaSourceStopped
         expr: max by (job, source) (freshet_kafka_stopped) == 1
         labels: {severity: critical}

@@ -28,12 +28,6 @@ import org.slf4j.LoggerFactory;
 
 /** Runs one node until its process is killed. */
 public final class NodeMain {
-    /**
-     * A system property that adds MySQL sources. It is off since they are not finished, and only their tests turn it on:
-     * see {@code journal/mysql-source.md}.
-     */
-    private static final String MYSQL = "freshet.mysql";
-
     /** A system property with the pid of a process that the node must not outlive. */
     public static final String OWNER_PROPERTY = "freshet.owner";
 
@@ -78,9 +72,8 @@ public final class NodeMain {
     }
 
     static Node start(Env env) {
-        Connectors connectors = Boolean.getBoolean(MYSQL)
-                ? new Connectors(new PostgresConnector(env), new KafkaConnector(env), new MysqlConnector(env.config()))
-                : new Connectors(new PostgresConnector(env), new KafkaConnector(env));
+        Connectors connectors =
+                new Connectors(new PostgresConnector(env), new KafkaConnector(env), new MysqlConnector(env.config()));
         return switch (env.self().role()) {
             case CONTROLLER -> ControllerNode.start(env, new CaptureProbes(connectors));
             case STORE -> StoreNode.start(env);

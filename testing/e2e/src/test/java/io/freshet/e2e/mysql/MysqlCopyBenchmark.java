@@ -19,7 +19,7 @@ class MysqlCopyBenchmark {
         int millions = Integer.getInteger("mysql.millions", 20);
         try (MysqlServer server =
                         MysqlServer.primary(9, "--innodb-buffer-pool-size=4G", "--innodb-redo-log-capacity=2G");
-                TestCluster cluster = TestCluster.start(List.of(), "--set", "java_options=-Dfreshet.mysql=true");
+                TestCluster cluster = TestCluster.start(List.of(), "--set", "java_options=");
                 Connection freshet = cluster.connect(1)) {
             server.rows(
                     "CREATE TABLE shop.t (id bigint PRIMARY KEY, customer int, amount decimal(12, 2), at datetime, note varchar(40))");

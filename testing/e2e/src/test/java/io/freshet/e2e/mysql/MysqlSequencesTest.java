@@ -3,7 +3,11 @@ package io.freshet.e2e.mysql;
 import static io.freshet.e2e.mysql.Shop.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.e2e.TestCluster;
 import io.freshet.servers.MysqlServer;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,12 +19,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Generated writes, DDL and faults on a real primary and replica. A view is read throughout, and each answer must be a state that
- * MySQL had. Now and then every table must equal MySQL's. Even seeds run on 8.4, and odd ones on 9.
+ * MySQL had, and no older than the last. Now and then every table must equal MySQL's. Even seeds run on 8.4, and odd ones on 9.
  * More: {@code -Dmysql.first=SEED -Dmysql.seeds=N -Dmysql.steps=N}.
  */
 class MysqlSequencesTest {
@@ -36,6 +41,9 @@ class MysqlSequencesTest {
     private Random random;
     private Shop shop;
     private MysqlServer replica;
+    private Transfers transfers;
+    private Random others;
+    private Path backups;
     private int names;
     private volatile boolean ended;
 
@@ -45,8 +53,10 @@ class MysqlSequencesTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
-    void everyAnswerIsAStateOfMysqls(long seed) {
+    void everyAnswerIsAStateOfMysqls(long seed, @TempDir Path folder) throws InterruptedException {
         random = new Random(seed * 0x9E3779B97F4A7C15L);
+        others = new Random(~seed * 0x9E3779B97F4A7C15L);
+        backups = folder;
         int version = 8 + (int) (seed % 2);
         CompletableFuture<MysqlServer> starting = CompletableFuture.supplyAsync(() -> new MysqlServer(version));
         try (MysqlServer first = MysqlServer.primary(version);
@@ -58,17 +68,22 @@ class MysqlSequencesTest {
                     "CREATE TABLE clock (id int PRIMARY KEY, n int); INSERT INTO clock VALUES (1, 0)",
                     "CREATE TABLE t (id int PRIMARY KEY, code varchar(8), v int, note text)",
                     "CREATE TABLE u (id int, code varchar(8), v int, note text, PRIMARY KEY (code DESC, id))",
+                    Transfers.TABLE,
                     "SET cte_max_recursion_depth = 100000",
                     fill("t", 1000, 40_000),
                     fill("u", 1000, 40_000));
             second.follow(first);
             shop.follow(second);
             run("CREATE MATERIALIZED VIEW " + shop.name + "_v AS " + STATE.replace("$", shop.name));
+            run("CREATE MATERIALIZED VIEW %1$s_sum AS SELECT sum(balance), sum(turns) %% 2 AS odd FROM %1$s.accounts"
+                    .formatted(shop.name));
             CompletableFuture<Void> reading = CompletableFuture.runAsync(
                     this::read, task -> Thread.ofPlatform().start(task));
-            try {
+            try (Transfers writer = new Transfers(shop, seed)) {
+                transfers = writer;
                 for (int step = Integer.getInteger("mysql.steps", 150); step > 0; step--) {
                     takeStep();
+                    meddle();
                 }
                 compare();
             } finally {
@@ -78,14 +93,57 @@ class MysqlSequencesTest {
             assertThat(answers).hasSizeGreaterThan(3).isSubsetOf(states);
             assertThat(Shop.logged(".*(Taking a snapshot of source|Following source) " + shop.name + " .*"))
                     .as("no change was lost, doubled or unreadable")
-                    .allMatch(line -> line.matches(".*because (it is new|the last snapshot had only just begun)"));
+                    .allMatch(line -> line.matches(
+                            ".*because (it is new|an operator asked for one|the last snapshot had only just begun)"));
         }
     }
 
     private void read() {
-        while (!ended) {
-            answers.addAll(run("TABLE " + shop.name + "_v"));
-            LockSupport.parkNanos(5_000_000);
+        try (Connection session = Shop.freshet().connect(1)) {
+            for (long last = 0; !ended; LockSupport.parkNanos(5_000_000)) {
+                String answer = Shop.rows(session, "TABLE " + shop.name + "_v").getFirst();
+                long clock = Long.parseLong(answer.substring(0, answer.indexOf('|')));
+                assertThat(clock).isGreaterThanOrEqualTo(last);
+                last = clock;
+                answers.add(answer);
+                assertThat(Shop.rows(session, "TABLE " + shop.name + "_sum")).containsExactly("0|0");
+            }
+        } catch (SQLException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** Freshet's own statements and faults, which change nothing that MySQL has. */
+    private void meddle() {
+        TestCluster freshet = Shop.freshet();
+        switch (others.nextInt(160)) {
+            case 0 -> run("ALTER SOURCE " + shop.name + " RESYNC");
+            case 1 -> {
+                // The statement checks that the replica is read_only.
+                replica.rows("SET GLOBAL read_only = ON");
+                run("ALTER SOURCE %s SET (primary '%s', replicas '%s')"
+                        .formatted(shop.name, shop.primary.url("shop"), replica.url("shop")));
+            }
+            case 2 -> {
+                compare();
+                freshet.freshet("backup", "--to", backups.resolve("backup" + System.nanoTime()))
+                        .succeeded();
+            }
+            case 3 -> {
+                String leader = freshet.leaderOf("controller");
+                freshet.kill(leader);
+                freshet.restart(leader);
+            }
+            case 4 -> {
+                String leader = shop.leader();
+                freshet.pause(leader);
+                try {
+                    TestCluster.await("another leads", () -> !shop.leader().equals(leader));
+                } finally {
+                    freshet.resume(leader);
+                }
+            }
+            default -> {}
         }
     }
 
@@ -199,13 +257,15 @@ class MysqlSequencesTest {
 
     private void promote(boolean crash) {
         MysqlServer old = shop.primary;
-        old.rows("SET PERSIST read_only = ON");
-        replica.catchUpWith(old);
-        if (crash) {
-            old.kill();
-        }
-        replica.promote();
-        shop.primary = replica;
+        transfers.whilePaused(() -> {
+            old.rows("SET PERSIST read_only = ON");
+            replica.catchUpWith(old);
+            if (crash) {
+                old.kill();
+            }
+            replica.promote();
+            shop.primary = replica;
+        });
         replica = old;
         step("BEGIN", writes(), "COMMIT");
         if (crash) {
@@ -217,6 +277,7 @@ class MysqlSequencesTest {
 
     private void compare() {
         assertThat(shop.read("TABLE " + shop.name + "_v")).isEqualTo(shop.write(STATE.replace("$.", "")));
+        transfers.whilePaused(() -> shop.assertSame("SELECT id, balance, turns FROM $.accounts"));
         extraColumns.forEach((table, extra) -> {
             String query = "SELECT id, code, v, note%s FROM $.%s ORDER BY id, code"
                     .formatted(

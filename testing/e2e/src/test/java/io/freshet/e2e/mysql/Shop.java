@@ -130,7 +130,6 @@ final class Shop implements AutoCloseable {
     }
 
     private static final class Shared {
-        static final TestCluster CLUSTER =
-                TestCluster.start(List.of("own"), "--set", "java_options=-XX:TieredStopAtLevel=1 -Dfreshet.mysql=true");
+        static final TestCluster CLUSTER = TestCluster.start(List.of("own"));
     }
 }

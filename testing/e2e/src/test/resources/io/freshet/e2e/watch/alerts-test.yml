@@ -31,6 +31,7 @@ tests:
       - {series: 'freshet_source_reachable{job="freshet",source="s"}', values: 0+0x20}
       - {series: 'freshet_replica_lag_seconds{job="freshet",source="s",node="r"}', values: 30+0x20}
       - {series: 'freshet_postgres_stopped{job="freshet",source="p"}', values: 1+0x20}
+      - {series: 'freshet_mysql_stopped{job="freshet",source="m"}', values: 1+0x20}
       - {series: 'freshet_kafka_stopped{job="freshet",source="k"}', values: 1+0x20}
       - {series: 'freshet_kafka_bad_records_total{job="freshet",source="k"}', values: 0+1x20}
       - {series: 'freshet_postgres_slot_bytes{job="freshet",source="p"}', values: 5000000000+0x20}
@@ -58,6 +59,7 @@ tests:
           - {labels: '{alertname="FreshetHeapNearlyFull"}', value: 1}
           - {labels: '{alertname="FreshetBadDelta"}', value: 1}
           - {labels: '{alertname="FreshetPostgresSourceStopped"}', value: 1}
+          - {labels: '{alertname="FreshetMysqlSourceStopped"}', value: 1}
           - {labels: '{alertname="FreshetKafkaSourceStopped"}', value: 1}
           - {labels: '{alertname="FreshetBadRecords"}', value: 1}
           - {labels: '{alertname="FreshetSlotHoldsLog"}', value: 1}
