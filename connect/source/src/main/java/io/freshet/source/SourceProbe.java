@@ -73,6 +73,9 @@ public interface SourceProbe {
     /** Tells the source, if it has a primary, of a definition that the catalog has. */
     default void announce(TableDef table) {}
 
+    /** For the controller alone. Passes the order on, if the source has a leader that can take it now. */
+    default void expire(ExpiryOrder order) {}
+
     /**
      * For the controller alone. Hears of the big transactions that views should compute ahead, oldest first: at each change, ten times a
      * second while there are any, and as none when the primary is lost. The seal of each waits a second for {@link #holdSeal} or {@link

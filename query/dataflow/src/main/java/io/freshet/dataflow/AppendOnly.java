@@ -9,7 +9,7 @@ import java.util.Set;
 
 /**
  * Finds the nodes of views that never take a row back, since their rows are the events of a topic. The latest row of each key then
- * needs none of the earlier ones. A table whose rows can expire must not count.
+ * needs none of the earlier ones. Before such a table first lets a row expire, its views are planned again.
  */
 final class AppendOnly {
     private AppendOnly() {}
@@ -18,8 +18,7 @@ final class AppendOnly {
         Set<Node> found = new HashSet<>();
         for (Program.Step step : program.steps()) {
             boolean onlyGrows = switch (step.node().op()) {
-                case Op.Source(Plan.TableScan scan) ->
-                    scan.table().isDeclared() && scan.table().primaryKey().isEmpty();
+                case Op.Source(Plan.TableScan scan) -> scan.table().onlyGrows();
                 case Op.Filter _, Op.Project _, Op.Lookup _, Op.Expand _, Op.Union _, Op.Boundary _, Op.Exchange _ ->
                     found.containsAll(step.node().inputs());
                 default -> false;

@@ -205,6 +205,17 @@ public sealed interface CatalogChange permits Premise, CatalogChange.Step {
         return changes.stream().allMatch(change -> change instanceof Replacing || change instanceof Premise);
     }
 
+    /** The relation whose {@link ExpiryRule} it changes, unless it only drops a table. */
+    default Optional<Long> ruledTable() {
+        return switch (this) {
+            case SetProperty(Property.Expiry expiry) -> Optional.of(expiry.object());
+            case SetProperty(Property.Rollup rollup) -> Optional.of(rollup.from());
+            case UnsetProperty(CatalogEntry.Key key)
+            when key.kind() == CatalogEntry.Kind.EXPIRY -> Optional.of(key.id());
+            default -> Optional.empty();
+        };
+    }
+
     /** The id of the sink that it stops or drops. */
     default Optional<Long> endedSink() {
         return switch (this) {

@@ -41,6 +41,8 @@ final class CatalogEdit {
     }
 
     private void make(CatalogChange change) {
+        // So a transaction that drops a column conflicts with one whose rule uses it.
+        change.ruledTable().ifPresent(this::raiseVersion);
         switch (change) {
             case Premise.KnowsDependents _ -> knowsDependents = true;
             case Premise premise -> {
@@ -112,6 +114,14 @@ final class CatalogEdit {
         next.properties.values().removeIf(property -> !property.belongsIn(next));
         if (!changed.isEmpty()) {
             new InlinedInputs(next, this::dependedOn).check(changed);
+            next.properties(Property.Rollup.class)
+                    .filter(rollup -> !next.hasRelation(rollup.from()))
+                    .findFirst()
+                    .ifPresent(rollup -> {
+                        throw dependedOn(
+                                "the table",
+                                next.object(rollup.object()).orElseThrow().toString());
+                    });
         }
         next.properties(Property.Owner.class)
                 .filter(owner -> next.roles.find(owner.role()).isEmpty())

@@ -86,6 +86,12 @@ public sealed interface CatalogEntry
         @Tag(72)
         @Since(7)
         MADE_AGAIN,
+        @Tag(200)
+        @Since(7)
+        EXPIRY,
+        @Tag(201)
+        @Since(7)
+        ROLLUP,
         @Tag(33)
         CONTESTED,
         @Tag(40)

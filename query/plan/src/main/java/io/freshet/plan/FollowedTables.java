@@ -70,6 +70,7 @@ public final class FollowedTables {
                 || !now.heirs().equals(bound.heirs())
                 || hasOtherConventions(bound)
                 || hasLostKey(bound, now)
+                || (bound.onlyGrows() && !now.onlyGrows())
                 || places.anyMatch(place -> now.dropped().contains(place)
                         || (place < now.columns().size() && isRetyped(bound, now, place)));
     }

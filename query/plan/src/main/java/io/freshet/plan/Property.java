@@ -3,10 +3,16 @@ package io.freshet.plan;
 import io.freshet.core.Frontier;
 import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
+import io.freshet.expr.Datum;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.value.ValueType;
 import io.freshet.plan.access.Privilege;
 import io.freshet.plan.access.RoleChange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +28,9 @@ public sealed interface Property extends CatalogEntry {
                 || this instanceof Setting
                 || this instanceof DefaultGrant
                 || this instanceof Renounced
-                || this instanceof Departed;
+                || this instanceof Departed
+                || this instanceof Expiry
+                || this instanceof Rollup;
     }
 
     default boolean belongsIn(Catalog catalog) {
@@ -88,6 +96,76 @@ public sealed interface Property extends CatalogEntry {
         @Override
         public boolean belongsIn(Catalog catalog) {
             return catalog.has(object) && catalog.has(scope) && catalog.has(grantee);
+        }
+    }
+
+    /**
+     * A table's rows are deleted once the time in one of their columns is this old.
+     *
+     * @param after an interval
+     */
+    @Tag(200)
+    @Since(7)
+    record Expiry(long object, int column, Datum after) implements Property {
+        public static final String BY = "expire_by";
+        public static final String AFTER = "expire_after";
+
+        public static Optional<Expiry> of(long relation, Catalog catalog) {
+            return Optional.ofNullable((Expiry) catalog.property(Kind.EXPIRY, relation, ""));
+        }
+
+        /** As a statement gives it. */
+        public Map<String, String> options(TableDef table) {
+            return Map.of(
+                    BY,
+                    table.columns().get(column).name(),
+                    AFTER,
+                    ValueType.of(SqlType.INTERVAL).format(after));
+        }
+
+        @Override
+        public Key key() {
+            return new Key(Kind.EXPIRY, object);
+        }
+    }
+
+    /**
+     * A table holds the totals of the rows that have expired from another. Its primary key is what they are grouped by.
+     *
+     * @param from the other's relation
+     * @param where which of its rows count
+     * @param values for each column, what one such row gives
+     * @param merges for each column, how two of its values become one. They are columns 0 and 1.
+     * @param sql the query, with the table's full name
+     * @param timeZone what that was read in, if it matters
+     */
+    @Tag(201)
+    @Since(7)
+    record Rollup(
+            long object,
+            long from,
+            Expr where,
+            List<Expr> values,
+            List<Expr> merges,
+            String sql,
+            @Nullable String timeZone)
+            implements Property {
+        public static Optional<Rollup> of(long relation, Catalog catalog) {
+            return Optional.ofNullable((Rollup) catalog.property(Kind.ROLLUP, relation, ""));
+        }
+
+        public static Stream<Rollup> from(long relation, Catalog catalog) {
+            return catalog.properties(Rollup.class).filter(rollup -> rollup.from == relation);
+        }
+
+        public boolean reads(int column) {
+            return Stream.concat(Stream.of(where), values.stream())
+                    .anyMatch(each -> Exprs.columns(each).get(column));
+        }
+
+        @Override
+        public Key key() {
+            return new Key(Kind.ROLLUP, object);
         }
     }
 

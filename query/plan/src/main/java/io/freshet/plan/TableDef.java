@@ -101,9 +101,9 @@ public record TableDef(
         return ColumnDef.types(columns);
     }
 
-    /** How many times the shape of its rows has been altered. */
+    /** How many times the shape of its rows has been altered. It also rises when a declared table comes to expire. */
     public int revision() {
-        return backfill.size() + dropped.size() + (upstream == null ? 0 : upstream.retypes());
+        return backfill.size() + dropped.size() + (upstream == null ? 0 : upstream.retypes()) + (mayExpire() ? 1 : 0);
     }
 
     @Override
@@ -172,6 +172,22 @@ public record TableDef(
 
     public boolean isDeclared() {
         return declaration() != null;
+    }
+
+    /** Whether it is a declared table that its connector fills from a stream. */
+    public boolean readsRecords() {
+        Declaration declared = declaration();
+        return declared != null && declared.kind() == Declaration.Kind.RECORDS;
+    }
+
+    /** Whether no row is ever taken back, for as long as this stays its definition. */
+    public boolean onlyGrows() {
+        return isDeclared() && !mayExpire() && primaryKey.isEmpty();
+    }
+
+    private boolean mayExpire() {
+        Declaration declared = declaration();
+        return declared != null && declared.mayExpire();
     }
 
     /** See {@link Upstream#sqlName}. */

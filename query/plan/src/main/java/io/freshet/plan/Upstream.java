@@ -237,6 +237,25 @@ public record Upstream(
                 declaration);
     }
 
+    public Upstream with(Declaration other) {
+        return new Upstream(
+                relation,
+                columnIds,
+                retypes,
+                copiedAt,
+                replaces,
+                heirs,
+                collation,
+                encoding,
+                guardsWholeRows,
+                sqlName,
+                otherKey,
+                original,
+                namesake,
+                earlierNamesakes,
+                other);
+    }
+
     public Upstream witnessed(Witness latest) {
         return original == null || sqlName == null
                 ? this

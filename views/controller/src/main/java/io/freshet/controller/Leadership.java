@@ -82,6 +82,7 @@ final class Leadership {
     private final Workers workers;
     private final TableSizes sizes;
     private final DroppedTables droppedTables;
+    private final ExpiryOrders expiry;
     private final Planner planner;
     private final Preparations preparations;
     private final Succession succession = new Succession();
@@ -141,6 +142,7 @@ final class Leadership {
         desk = new CatalogDesk(state, CatalogBudget.USUAL_LIMIT_BYTES, this::propose);
         Restarts.note(group.memory(), state, desk, env.random());
         droppedTables = new DroppedTables(env, state, probes, desk, command -> propose(command, _ -> {}));
+        expiry = new ExpiryOrders(env, state::catalog, probes, clock);
         planner = new Planner(state.moments(), 1 + standbys, env.random());
         preparations = new Preparations(
                 env, workers, state.moments(), probes::get, state.placement().runs());
@@ -293,6 +295,7 @@ final class Leadership {
         finder.close();
         sizes.close();
         droppedTables.close();
+        expiry.close();
         watchers.close();
         stores.close();
         histories.close();

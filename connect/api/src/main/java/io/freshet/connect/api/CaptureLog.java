@@ -1,6 +1,7 @@
 package io.freshet.connect.api;
 
 import io.freshet.source.BigTransaction;
+import io.freshet.source.ExpiryOrder;
 import io.freshet.source.SourceProbe;
 import java.time.Duration;
 import java.util.List;
@@ -45,6 +46,9 @@ public interface CaptureLog {
 
     /** As {@link SourceProbe#watchBigTransactions}, but no seal waits. */
     default void watchBigTransactions(Consumer<List<BigTransaction>> listener) {}
+
+    /** As {@link SourceProbe#expire}. */
+    default void expire(ExpiryOrder order) {}
 
     void close();
 }

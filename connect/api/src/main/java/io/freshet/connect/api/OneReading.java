@@ -1,5 +1,6 @@
 package io.freshet.connect.api;
 
+import io.freshet.source.ExpiryOrder;
 import io.freshet.source.SourceProbe;
 import java.time.Duration;
 import java.util.Arrays;
@@ -45,6 +46,11 @@ public final class OneReading implements SourceProbe {
     @Override
     public void summarize(Duration timeout, Consumer<Optional<Summary>> callback) {
         log.summarize(timeout, callback);
+    }
+
+    @Override
+    public void expire(ExpiryOrder order) {
+        log.expire(order);
     }
 
     @Override

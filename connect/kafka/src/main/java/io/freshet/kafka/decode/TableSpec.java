@@ -10,6 +10,7 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.Declaration;
+import io.freshet.plan.Property;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
 import java.time.temporal.ChronoUnit;
@@ -42,7 +43,15 @@ public record TableSpec(
     private static final Map<String, ChronoUnit> UNITS =
             Map.of("s", ChronoUnit.SECONDS, "ms", ChronoUnit.MILLIS, "us", ChronoUnit.MICROS, "ns", ChronoUnit.NANOS);
     private static final List<String> OPTIONS = Stream.concat(
-                    Stream.of("topic", "format", "envelope", "key_format", "start", "epoch_unit"),
+                    Stream.of(
+                            "topic",
+                            "format",
+                            "envelope",
+                            "key_format",
+                            "start",
+                            "epoch_unit",
+                            Property.Expiry.BY,
+                            Property.Expiry.AFTER),
                     Stream.of(Metadata.values()).map(Metadata::option))
             .toList();
 
@@ -87,9 +96,7 @@ public record TableSpec(
         Map<String, String> options =
                 Check.notNull(table.declaration(), "the declaration").options();
         for (String option : options.keySet()) {
-            if (option.equals("expire_by") || option.equals("expire_after")) {
-                throw SqlException.unsupported("the table option " + option);
-            }
+
             if (!OPTIONS.contains(option)) {
                 throw new SqlException(
                         SqlState.SYNTAX_ERROR,
@@ -147,7 +154,9 @@ public record TableSpec(
                 ColumnDef.of("reason", SqlType.TEXT));
         return new TableDef(id, table.source(), errorsName(), columns, List.of())
                 .with(Upstream.declared(
-                        id, columns.size(), new Declaration(Map.of(), Datum.NULL, table.relation(), true)));
+                        id,
+                        columns.size(),
+                        new Declaration(Map.of(), Datum.NULL, table.relation(), Declaration.Kind.ERRORS, false)));
     }
 
     private void check() {

@@ -64,9 +64,7 @@ final class Streams implements AutoCloseable {
     /** Whether {@link #follow} has anything to do. */
     boolean areBehind(Origin origin) {
         Catalog catalog = link.host.catalog();
-        if (catalogVersion < 0
-                || (catalog.version() != catalogVersion
-                        && !TopicTables.of(origin).hasJust(TopicTables.declaredIn(catalog, link.source)))) {
+        if (catalogVersion < 0 || (catalog.version() != catalogVersion && !isLevel(TopicTables.of(origin), catalog))) {
             return true;
         }
         catalogVersion = catalog.version();
@@ -74,6 +72,10 @@ final class Streams implements AutoCloseable {
             registry.tidy();
         }
         return false;
+    }
+
+    private boolean isLevel(TopicTables known, Catalog catalog) {
+        return known.hasJust(TopicTables.declaredIn(catalog, link.source)) && !known.lacksExpiryOf(catalog);
     }
 
     /**
@@ -85,7 +87,8 @@ final class Streams implements AutoCloseable {
         // This node's catalog may be too old to have a table that the log has.
         Catalog heard = link.host.catalog();
         Catalog catalog = known.hasJust(TopicTables.declaredIn(heard, link.source)) ? heard : link.confirmSource();
-        TopicTables tables = known.following(TopicTables.declaredIn(catalog, link.source), false, random);
+        TopicTables tables = known.following(TopicTables.declaredIn(catalog, link.source), false, random)
+                .withExpiryOf(catalog);
         for (TableStream stream : List.copyOf(streams)) {
             if (tables.find(stream.spec.table().relation()).isEmpty()) {
                 stream.close();

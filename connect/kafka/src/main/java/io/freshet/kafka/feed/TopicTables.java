@@ -9,6 +9,7 @@ import io.freshet.core.codec.Codec;
 import io.freshet.core.codec.Since;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.Declaration;
+import io.freshet.plan.Property;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
@@ -53,6 +54,25 @@ record TopicTables(long revision, List<TableDef> definitions) implements Descrip
                 .toList());
     }
 
+    /** Whether the catalog wants rows to expire from a table whose views count on it to only grow. */
+    boolean lacksExpiryOf(Catalog catalog) {
+        return definitions.stream().anyMatch(table -> comesToExpire(table, catalog));
+    }
+
+    /** With those tables marked. Capture has their views planned again before it goes on. */
+    TopicTables withExpiryOf(Catalog catalog) {
+        return with(definitions.stream()
+                .map(table -> comesToExpire(table, catalog)
+                        ? table.with(upstreamOf(table).with(declarationOf(table).expiring()))
+                        : table)
+                .toList());
+    }
+
+    private static boolean comesToExpire(TableDef table, Catalog catalog) {
+        return table.onlyGrows()
+                && Property.Expiry.of(table.relation(), catalog).isPresent();
+    }
+
     /** With a new copy of a table, and of its errors. */
     TopicTables copyingAgain(TableDef stale, RandomGenerator random) {
         return with(definitions.stream()
@@ -70,9 +90,7 @@ record TopicTables(long revision, List<TableDef> definitions) implements Descrip
 
     /** Those that read topics. */
     List<TableDef> readers() {
-        return definitions.stream()
-                .filter(table -> !declarationOf(table).holdsErrors())
-                .toList();
+        return definitions.stream().filter(TableDef::readsRecords).toList();
     }
 
     Optional<TableDef> find(long relation) {
@@ -122,7 +140,11 @@ record TopicTables(long revision, List<TableDef> definitions) implements Descrip
     private static TableDef nextCopy(TableDef table, RandomGenerator random) {
         return new TableDef(
                         Description.newId(random), table.source(), table.name(), table.columns(), table.primaryKey())
-                .with(Check.notNull(table.upstream(), "the table's upstream").nextCopy());
+                .with(upstreamOf(table).nextCopy());
+    }
+
+    private static Upstream upstreamOf(TableDef table) {
+        return Check.notNull(table.upstream(), "the table's upstream");
     }
 
     private static Declaration declarationOf(TableDef table) {

@@ -37,7 +37,9 @@ class RecordDecoderTest {
         return new RecordDecoder(
                 TableSpec.of(new TableDef(TABLE, "s", "t", columns, key)
                         .with(Upstream.declared(
-                                TABLE, columns.size(), new Declaration(options, Datum.NULL, ERRORS, false)))),
+                                TABLE,
+                                columns.size(),
+                                new Declaration(options, Datum.NULL, ERRORS, Declaration.Kind.RECORDS, false)))),
                 ERRORS,
                 null);
     }

@@ -8,6 +8,7 @@ import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.source.BigTransaction;
+import io.freshet.source.ExpiryOrder;
 import io.freshet.source.SourceProbe;
 import io.freshet.source.wire.ProbeProtocol;
 import java.time.Duration;
@@ -99,6 +100,13 @@ public final class PrimaryProbe implements SourceProbe {
     @Override
     public void announce(TableDef table) {
         link.send(new ProbeProtocol.Announce(table));
+    }
+
+    @Override
+    public void expire(ExpiryOrder order) {
+        if (link.isWritable()) {
+            link.send(new ProbeProtocol.Expire(order));
+        }
     }
 
     @Override

@@ -10,7 +10,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that a statement has to look at, a few hundred at a time. */
-sealed interface Candidates {
+interface Candidates {
     boolean hasMore();
 
     /** The next rows, which may be none. */

@@ -3,20 +3,24 @@ package io.freshet.source.execute;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.plan.KeyEncoder;
 import io.freshet.source.log.LogEntry;
+import io.freshet.source.state.Ranks;
 import io.freshet.source.state.Table;
 import io.freshet.source.state.TableView;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
-/** Starts an index when statements keep scanning a table for one value of a column. */
+/** Starts an index when statements keep scanning a table for one value of a column, or for a narrow range of them. */
 public final class IndexAdvisor {
     private static final int SCANS_BEFORE_INDEX = 3;
     private static final int MIN_ROWS = 128;
     private static final int MAX_INDEXES = 8;
+    private static final int MAX_RANGES = 3;
     private static final int SAMPLE_ROWS = 512;
     /** With fewer values than this, a lookup would read a good part of the table anyway. */
     private static final int MIN_SAMPLED_VALUES = 32;
@@ -26,12 +30,28 @@ public final class IndexAdvisor {
 
     private record Demand(long tableId, List<LogEntry.IndexedColumn> columns) {}
 
+    private record RangeDemand(long tableId, int column) {}
+
+    private final Set<RangeDemand> rangeScans = new HashSet<>();
+    private final Runnable onRangeStarted;
     private final Map<Demand, Integer> scans = new HashMap<>();
     private final Consumer<LogEntry.Index> onStarted;
 
     /** An advisor that reports each index that it starts. */
-    public IndexAdvisor(Consumer<LogEntry.Index> onStarted) {
+    public IndexAdvisor(Consumer<LogEntry.Index> onStarted, Runnable onRangeStarted) {
         this.onStarted = onStarted;
+        this.onRangeStarted = onRangeStarted;
+    }
+
+    /** Notes a scan that a range index on this column would have saved. The second starts one, since a purge may come only once an hour. */
+    void noteRangeScan(Table table, Ranks ranks) {
+        if (rangeScans.size() == MAX_DEMANDS) {
+            rangeScans.clear();
+        }
+        if (table.ranges().size() < MAX_RANGES && !rangeScans.add(new RangeDemand(table.id(), ranks.column()))) {
+            table.addRange(ranks);
+            onRangeStarted.run();
+        }
     }
 
     /** Notes a scan that an index on any one of these columns would have saved. */

@@ -49,7 +49,7 @@ public final class Rehearsal {
                 _ -> null,
                 _ -> 0,
                 new RecentWrites(0),
-                new IndexAdvisor(_ -> {}),
+                new IndexAdvisor(_ -> {}, () -> {}),
                 new ReturnedRows(Long.MAX_VALUE),
                 List.of(),
                 Long.MAX_VALUE);

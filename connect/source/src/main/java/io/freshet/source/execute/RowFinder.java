@@ -31,12 +31,14 @@ final class RowFinder {
     private final RowFilter filter;
     private final @Nullable Equalities keys;
     private final List<Lookup> lookups = new ArrayList<>();
+    private final List<RangeLookup> ranges;
     private final boolean candidatesAllPass;
 
     RowFinder(TableDef table, Expr where) {
         padding = Padding.of(table);
         filter = new RowFilter(where, padding);
         keys = Equalities.find(where, table.primaryKey(), KeyEncoder.ofPrimaryKey(table));
+        ranges = keys == null ? RangeLookup.allIn(where, table) : List.of();
         List<Expr> conjuncts = Exprs.conjuncts(where);
         candidatesAllPass = keys == null
                 ? conjuncts.isEmpty()
@@ -64,11 +66,19 @@ final class RowFinder {
             return indexed;
         }
         Table table = work.table();
+        for (RangeLookup range : ranges) {
+            Candidates within = range.open(work, bindings, onlyTurn, padding.backfill().length);
+            if (within != null) {
+                work.noteScan(filter, bindings);
+                return within;
+            }
+        }
         TableView live = table.view().under(work.overlay());
         if (onlyTurn && live.entryCount() > Turn.ROWS) {
             return null;
         }
-        if (turn.kind() == Turn.Kind.ONE_OF_MANY_WITH_A_QUEUE && hasUnreadyIndex(table)) {
+        if ((turn.kind() == Turn.Kind.ONE_OF_MANY_WITH_A_QUEUE && hasUnreadyIndex(table))
+                || (!onlyTurn && ranges.stream().anyMatch(range -> range.awaitsMerge(table)))) {
             while (!turn.isSpent() && table.tidy()) {
                 turn.spend(Turn.ROWS_PER_PAGE, 0);
             }
@@ -77,6 +87,9 @@ final class RowFinder {
         work.context()
                 .advisor()
                 .noteScan(table, lookups.stream().map(Lookup::column).toList());
+        if (lookups.isEmpty()) {
+            ranges.forEach(range -> range.noteScan(work, bindings));
+        }
         work.noteScan(filter, bindings);
         return onlyTurn
                 ? new Candidates.All(live, false, padding.backfill().length)

@@ -38,6 +38,8 @@ public final class Table implements MapOwner {
     /** They cover the base alone. */
     private final List<ColumnIndex> indexes = new ArrayList<>(0);
 
+    private final List<RangeIndex> ranges = new ArrayList<>(0);
+
     private SpillingMap base = new SpillingMap();
     private int expected;
     private long changes;
@@ -102,6 +104,7 @@ public final class Table implements MapOwner {
         retired = true;
         purged = true;
         indexes.clear();
+        ranges.clear();
         restore(new SpillingMap(), List.of(), 0);
     }
 
@@ -110,6 +113,7 @@ public final class Table implements MapOwner {
         visitor.accept(base);
         unmerged.forEach(visitor);
         indexes.forEach(index -> visitor.accept(index.nodes()));
+        ranges.forEach(index -> visitor.accept(index.tree().nodes()));
     }
 
     /** The row under this key, valid until the table next changes. */
@@ -191,6 +195,31 @@ public final class Table implements MapOwner {
         }
     }
 
+    public List<RangeIndex> ranges() {
+        return ranges;
+    }
+
+    /** The range index on this column, built or not. */
+    public @Nullable RangeIndex rangeOn(int column) {
+        for (RangeIndex index : ranges) {
+            if (index.ranks().column() == column) {
+                return index;
+            }
+        }
+        return null;
+    }
+
+    /** Starts a range index on a column that has none. */
+    public RangeIndex addRange(Ranks ranks) {
+        ranges.add(new RangeIndex(ranks));
+        return ranges.getLast();
+    }
+
+    /** Whether the base has every row, so that its indexes do once they are built. */
+    public boolean isMerged() {
+        return unmerged.isEmpty();
+    }
+
     /** Whether the index covers every row. If not, {@link #tidy} brings that closer. */
     public boolean isReady(ColumnIndex index) {
         return unmerged.isEmpty() && index.isBuilt();
@@ -226,6 +255,12 @@ public final class Table implements MapOwner {
                 return true;
             }
         }
+        for (RangeIndex index : ranges) {
+            if (!index.isBuilt()) {
+                index.buildPage(base);
+                return true;
+            }
+        }
         return false;
     }
 
@@ -250,7 +285,7 @@ public final class Table implements MapOwner {
 
     /** Whether a new row needs nothing but to be added to the {@link #base}. */
     boolean takesFiller() {
-        return unmerged.isEmpty() && indexes.isEmpty() && !purged;
+        return unmerged.isEmpty() && indexes.isEmpty() && ranges.isEmpty() && !purged;
     }
 
     /** Counts the rows that a filler of the base has added. */
@@ -282,6 +317,7 @@ public final class Table implements MapOwner {
             // There was no row to delete, so the overlay has no tombstone and can be the base.
             restore(overlay.entries, List.of(), overlay.entries.size());
             indexes.replaceAll(index -> new ColumnIndex(index.column()));
+            ranges.replaceAll(index -> new RangeIndex(index.ranks()));
         } else {
             unmerged.add(overlay.entries);
             if (overlay.onlyInserts()) {
@@ -293,6 +329,9 @@ public final class Table implements MapOwner {
 
     private void writeBase(Slice key, @Nullable Slice present, @Nullable Slice row) {
         for (ColumnIndex index : indexes) {
+            index.follow(key, present, row);
+        }
+        for (RangeIndex index : ranges) {
             index.follow(key, present, row);
         }
         base.replace(key, present, row);

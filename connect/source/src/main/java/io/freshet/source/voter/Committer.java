@@ -157,6 +157,13 @@ final class Committer {
         return true;
     }
 
+    /** Commits changes that no writer has asked for. Receipts go to an entry's first transactions, so this one ends its entry. */
+    void commitOwn(byte[] own) {
+        Changes.of(own).forEach(this::write);
+        proposer.append(changes.clear().addEncoded(own, 0, own.length), null);
+        proposer.flush();
+    }
+
     /** Whether the {@link #changes}, or the rest of their commit, could alter anything that a workspace has read or written. */
     private boolean touches(Workspace other, List<TableDef> fences, List<LastNumber> numbers) {
         return other.isTouchedBy(new Changes(changes.data(), 0, changes.length()))

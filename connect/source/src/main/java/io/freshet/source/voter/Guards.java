@@ -37,7 +37,7 @@ final class Guards {
 
     /** What a commit must wait for, if it {@code touches} any such workspace. */
     @Nullable
-    Workspace blockerOf(Submission commit, long age, Predicate<Workspace> touches) {
+    Workspace blockerOf(@Nullable Submission commit, long age, Predicate<Workspace> touches) {
         for (LaneJob job : jobs) {
             if (job.age < age && job.guards() && touches.test(job.workspace())) {
                 return job.workspace();
@@ -61,13 +61,14 @@ final class Guards {
     }
 
     /** Spoils the other jobs for which a commit that goes ahead has a reason. */
-    void spoilJobs(Submission commit, long age, Function<Workspace, @Nullable SqlError> reasons) {
+    void spoilJobs(@Nullable Submission commit, long age, Function<Workspace, @Nullable SqlError> reasons) {
         for (int i = jobs.size() - 1; i >= 0; i--) {
             LaneJob job = jobs.get(i);
             boolean isSafe = job.spoiled || (job.age < age && job.guards());
-            SqlError reason = isSafe || job.submission.transaction().equals(commit.transaction())
-                    ? null
-                    : reasons.apply(job.workspace());
+            SqlError reason =
+                    isSafe || (commit != null && job.submission.transaction().equals(commit.transaction()))
+                            ? null
+                            : reasons.apply(job.workspace());
             if (reason != null) {
                 spoil.accept(job, reason);
             }

@@ -146,15 +146,15 @@ final class KeptWorkspaces {
      * other.
      */
     @Nullable
-    Workspace insistingBefore(Submission other, long age, Predicate<Workspace> test) {
-        if (insisting.isEmpty() || (other.insists() && !other.startsInsisting())) {
+    Workspace insistingBefore(@Nullable Submission other, long age, Predicate<Workspace> test) {
+        if (insisting.isEmpty() || (other != null && other.insists() && !other.startsInsisting())) {
             return null;
         }
         for (Map.Entry<Submission.Owner, Insisting> each : insisting.entrySet()) {
             Workspace workspace = valid.get(each.getKey());
             if (workspace != null
                     && each.getValue().age < age
-                    && !each.getKey().equals(other.transaction())
+                    && (other == null || !each.getKey().equals(other.transaction()))
                     && test.test(workspace)) {
                 return workspace;
             }

@@ -10,6 +10,7 @@ import io.freshet.source.log.LogEntry;
 import io.freshet.source.log.LogPoint;
 import io.freshet.source.state.Database;
 import io.freshet.source.state.DatabaseImage;
+import io.freshet.source.state.Housekeeper;
 import io.freshet.source.state.Table;
 import io.freshet.source.wire.FeedProtocol;
 import io.freshet.source.wire.ProbeProtocol;
@@ -32,7 +33,7 @@ final class Primary {
     private final Feeds feeds;
     private final TimeSlice slice;
 
-    Primary(Env env, ReplicatedGroup<LogPoint> group, Database database, EntryWindow window) {
+    Primary(Env env, ReplicatedGroup<LogPoint> group, Database database, EntryWindow window, Housekeeper housekeeper) {
         this.group = group;
         this.database = database;
         this.slice = new TimeSlice(env);
@@ -41,7 +42,8 @@ final class Primary {
         this.proposer = new Proposer(env, group, database, acknowledgements);
         this.feeds = new Feeds(env, group, window, sequence -> proposer.propose(new LogEntry.Delivered(sequence)));
         this.continuity = new Continuity(env, group, database, proposer, feeds);
-        this.scheduler = new Scheduler(env, group.storage(), database, proposer, acknowledgements, continuity, slice);
+        this.scheduler = new Scheduler(
+                env, group.storage(), housekeeper, database, proposer, acknowledgements, continuity, slice);
         feeds.reportTo(scheduler.pace());
         if (database.hasStaged()) {
             proposer.propose(new LogEntry.Discard());

@@ -4,6 +4,7 @@ import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.runtime.net.Link;
 import io.freshet.source.BigTransaction;
+import io.freshet.source.ExpiryOrder;
 import io.freshet.source.SourceProbe;
 import io.freshet.source.log.LogPoint;
 import io.freshet.source.wire.ProbeProtocol;
@@ -66,6 +67,7 @@ final class ProbeSession implements Link.Listener<ProbeProtocol.Request> {
                 scheduler.preparations().hold(id);
             case ProbeProtocol.ReleaseSeal(BigTransaction.Id id) ->
                 scheduler.preparations().release(id);
+            case ProbeProtocol.Expire(ExpiryOrder order) -> scheduler.expire(order);
             case ProbeProtocol.Announce announce -> scheduler.learn(announce.table());
             case ProbeProtocol.Free(long tableId) ->
                 scheduler.free(tableId, () -> link.send(new ProbeProtocol.Freed(tableId)));

@@ -10,6 +10,7 @@ import io.freshet.core.SqlState;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterSetting;
+import io.freshet.source.ExpiryOrder;
 import io.freshet.source.execute.ExecutionContext;
 import io.freshet.source.execute.IndexAdvisor;
 import io.freshet.source.execute.Job;
@@ -19,6 +20,7 @@ import io.freshet.source.execute.Turn;
 import io.freshet.source.execute.Workspace;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.state.Database;
+import io.freshet.source.state.Housekeeper;
 import io.freshet.source.state.Receipts;
 import io.freshet.source.state.Table;
 import io.freshet.source.wire.WriterProtocol;
@@ -63,6 +65,7 @@ final class Scheduler {
     private final Lane lane;
     private final Pipelines pipelines;
     private final Archiver archiver;
+    private final ExpiryCommits expiry;
     private final TimeSlice slice;
     private List<Submission> parked = new ArrayList<>();
 
@@ -79,6 +82,7 @@ final class Scheduler {
     Scheduler(
             Env env,
             Storage storage,
+            Housekeeper housekeeper,
             Database database,
             Proposer proposer,
             Acknowledgements acknowledgements,
@@ -86,11 +90,13 @@ final class Scheduler {
             TimeSlice slice) {
         RecentWrites recentWrites = new RecentWrites(database.point().head());
         recentWrites.landings().addAll(database.landings());
-        IndexAdvisor advisor = new IndexAdvisor(index -> {
-            // Earlier changes were not recorded under the values of this column.
-            recentWrites.recordAllValues(proposer.head());
-            proposer.propose(index);
-        });
+        IndexAdvisor advisor = new IndexAdvisor(
+                index -> {
+                    // Earlier changes were not recorded under the values of this column.
+                    recentWrites.recordAllValues(proposer.head());
+                    proposer.propose(index);
+                },
+                housekeeper::wake);
         long maxTransactionBytes = env.config().get(ClusterSetting.SOURCE_TRANSACTION_BYTES);
         this.kept = new KeptWorkspaces(env, this::releaseWaiters);
         this.fences = new Fences(env, database, this::isCommitting, this::runParked);
@@ -114,12 +120,9 @@ final class Scheduler {
                 env, context, proposer, acknowledgements, kept, clearance, definitions, this::bytesBeside);
         this.pace = new PiecePace(env);
         this.preparations = new Preparations(env);
-        this.lane = new Lane(
-                env,
-                storage,
-                new PrimaryParts(context, proposer, committer, kept, preparations, pace, roomForRows),
-                this::holdBeforeLane,
-                this::retry);
+        PrimaryParts parts = new PrimaryParts(context, proposer, committer, kept, preparations, pace, roomForRows);
+        this.lane = new Lane(env, storage, parts, this::holdBeforeLane, this::retry);
+        this.expiry = new ExpiryCommits(env, housekeeper, parts, lane, continuity::takesRequests);
         this.pipelines = new Pipelines(context, proposer, committer, fences, preparations, lane::allowsAtOnce);
         this.archiver = new Archiver(env, database, proposer, definitions, lane::isCommitting);
     }
@@ -155,6 +158,10 @@ final class Scheduler {
         } else if (lane.isSealing()) {
             env.schedule(ROOM_POLL, () -> learn(table));
         }
+    }
+
+    void expire(ExpiryOrder order) {
+        expiry.take(order);
     }
 
     /** See {@link Fences#watch}. */
@@ -253,6 +260,7 @@ final class Scheduler {
         preparations.stop();
         fences.stop();
         archiver.stop();
+        expiry.stop();
         roomForRows.stop();
         kept.forget(_ -> true);
     }

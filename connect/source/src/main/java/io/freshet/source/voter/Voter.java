@@ -107,7 +107,7 @@ public final class Voter implements StateMachine<LogPoint> {
 
     @Override
     public void onLeadershipGained(long term) {
-        primary = new Primary(env, group, database, window);
+        primary = new Primary(env, group, database, window, housekeeper);
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.freshet.core.codec.Tag;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.net.Protocol;
 import io.freshet.source.BigTransaction;
+import io.freshet.source.ExpiryOrder;
 import io.freshet.source.SourceProbe;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,10 @@ public final class ProbeProtocol {
     @Tag(152)
     @Since(7)
     public record ReleaseSeal(BigTransaction.Id id) implements Request {}
+
+    @Tag(200)
+    @Since(7)
+    public record Expire(ExpiryOrder order) implements Request {}
 
     /** What the primary sends. */
     public sealed interface Reply {}

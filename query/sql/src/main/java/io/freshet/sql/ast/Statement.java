@@ -18,6 +18,7 @@ public sealed interface Statement permits Command, Statement.Unbound {
                     Delete,
                     Truncate,
                     CreateTable,
+                    CreateRollup,
                     AlterTable,
                     CreateView,
                     CreateIndex,
@@ -85,6 +86,10 @@ public sealed interface Statement permits Command, Statement.Unbound {
             Map<String, String> options)
             implements Unbound {}
 
+    /** CREATE TABLE ... ON EXPIRY AS, with the text of its query as it was written. */
+    record CreateRollup(Name name, boolean ifNotExists, Map<String, String> options, Query query, String text)
+            implements Unbound {}
+
     record PrimaryKey(@Nullable String name, List<String> columns) {}
 
     record Column(
@@ -102,6 +107,10 @@ public sealed interface Statement permits Command, Statement.Unbound {
     record AddColumn(Column column, boolean ifNotExists) implements Alteration {}
 
     record AddKey(PrimaryKey key) implements Alteration {}
+
+    record SetOptions(Map<String, String> options) implements Alteration {}
+
+    record ResetOptions(List<String> options) implements Alteration {}
 
     /** SET DEFAULT, or with no value DROP DEFAULT. */
     record SetDefault(String column, @Nullable Expression value) implements Alteration {}

@@ -66,10 +66,16 @@ final class AlterationBinder {
                     ? setDefault(table, set)
                     : table;
         }
+        RollupBinder.checkAlteration(before, table, context.catalog());
         List<CatalogChange> changes = cascade.changes();
+        List<CatalogChange> expiry = new ExpiryBinder(context).alter(table, alter.alterations());
         Bound bound = definitions.define(
                 TAG,
-                table.equals(before) ? changes : Lists.concat(changes, List.of(new CatalogChange.AlterTable(table))),
+                Lists.concat(
+                        table.equals(before)
+                                ? changes
+                                : Lists.concat(changes, List.of(new CatalogChange.AlterTable(table))),
+                        expiry),
                 notices);
         if (!refusals.isEmpty()) {
             throw refusals.getFirst();

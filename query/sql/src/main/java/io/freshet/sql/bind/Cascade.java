@@ -11,6 +11,7 @@ import io.freshet.plan.DeclaredTables;
 import io.freshet.plan.InlinedDef;
 import io.freshet.plan.ObjectKind;
 import io.freshet.plan.Premise;
+import io.freshet.plan.Property;
 import io.freshet.plan.Reference;
 import io.freshet.plan.SinkDef;
 import io.freshet.plan.TableDef;
@@ -56,7 +57,7 @@ final class Cascade {
         catalog.tableOfRelation(object.id()).ifPresent(table -> ids.add(table.id()));
         DeclaredTables.ofRelation(catalog, object.id())
                 .map(TableDef::declaration)
-                .filter(declared -> !declared.holdsErrors())
+                .filter(declared -> declared.kind() == Declaration.Kind.RECORDS)
                 .flatMap(declared -> catalog.object(declared.partner()))
                 .ifPresent(this::drop);
     }
@@ -106,6 +107,9 @@ final class Cascade {
                             || view.words().inlined().anyMatch(inputs::contains)
                             || mentions.relationIn(view, inputs::contains).isPresent(),
                     input -> inputs.contains(input.relation()));
+            catalog.properties(Property.Rollup.class)
+                    .filter(rollup -> inputs.contains(rollup.from()))
+                    .forEach(rollup -> reach(rollup.object()));
             catalog.inlined().forEach(each -> {
                 if (each.query().wording().held().anyMatch(inputs::contains)) {
                     reach(each.id());
@@ -163,7 +167,7 @@ final class Cascade {
     /** A declared table may have another copy by the time of the commit. */
     private CatalogChange dropping(TableDef table) {
         Declaration declared = table.declaration();
-        if (declared != null && !ids.contains(declared.partner())) {
+        if (declared != null && declared.kind() != Declaration.Kind.ROLLUP && !ids.contains(declared.partner())) {
             throw new SqlException(
                     SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
                     "cannot drop table " + table.qualifiedName() + " because "

@@ -96,9 +96,7 @@ final class DefinitionBinder {
         if (catalog.followed(source).isPresent()) {
             return define(tag, declare(create, name, names), List.of());
         }
-        create.options().keySet().forEach(option -> {
-            throw SqlException.unsupported("the table option " + option);
-        });
+        ExpiryBinder.refuseOthers(create.options().keySet());
         List<String> key = primaryKey(create, names);
         context.storeIn("a default");
         List<ColumnDef> columns = Lists.map(
@@ -110,7 +108,12 @@ final class DefinitionBinder {
         TableDef keyed = create.primaryKeys().isEmpty()
                 ? table.awaitingKey()
                 : table.withKeyName(create.primaryKeys().getFirst().name());
-        return define(tag, lookup.creation(new CatalogChange.CreateTable(keyed), table.id(), source), List.of());
+        return define(
+                tag,
+                Lists.concat(
+                        lookup.creation(new CatalogChange.CreateTable(keyed), table.id(), source),
+                        new ExpiryBinder(context).atCreation(table, create.options())),
+                List.of());
     }
 
     /** The source's login may read what no role of Freshet's should. Its connector checks the rest, and adds the table of errors. */
@@ -121,13 +124,19 @@ final class DefinitionBinder {
         List<ColumnDef> columns = Lists.map(create.columns(), column -> column(column, key.contains(column.name())));
         long id = newId();
         TableDef table = new TableDef(id, name.schema(), name.name(), columns, Lists.map(key, names::indexOf));
+        Map<String, String> options = ExpiryBinder.othersAmong(create.options());
         if (context.clusterVersion >= 7) {
+            boolean expires = options.size() < create.options().size();
             table = table.with(Upstream.declared(
-                    id, columns.size(), new Declaration(create.options(), Datum.NULL, newId(), false)));
+                    id,
+                    columns.size(),
+                    new Declaration(options, Datum.NULL, newId(), Declaration.Kind.RECORDS, expires)));
         }
         long schema = lookup.schema(name.schema());
         return Lists.concat(
-                List.of(new CatalogChange.CreateTable(table)),
+                Lists.concat(
+                        List.of(new CatalogChange.CreateTable(table)),
+                        new ExpiryBinder(context).atCreation(table, create.options())),
                 Lists.map(
                         catalog.rights().defaultGrants(catalog.rights().ownerOf(schema), schema, id),
                         CatalogChange.ChangeRole::new));

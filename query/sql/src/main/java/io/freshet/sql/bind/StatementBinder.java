@@ -76,6 +76,7 @@ public final class StatementBinder {
             case Statement.Delete d -> new ChangeBinder(context, d.with(), d.table(), d.using()).delete(d);
             case Statement.Truncate(List<Name> tables, boolean restarts) -> truncate(tables, restarts);
             case Statement.CreateTable create -> new DefinitionBinder(context).createTable(create);
+            case Statement.CreateRollup create -> new RollupBinder(context).create(create);
             case Statement.AlterTable alter -> new AlterationBinder(context).bind(alter);
             case Statement.CreateView create -> new DefinitionBinder(context).createView(create);
             case Statement.CreateIndex create -> new IndexBinder(context).create(create);

@@ -99,8 +99,13 @@ public final class Export {
         catalog.tables().stream()
                 .filter(table -> table.declaration() == null
                         ? catalog.followed(table.source()).isEmpty()
-                        : !table.declaration().holdsErrors())
+                                && Property.Rollup.of(table.id(), catalog).isEmpty()
+                        : table.readsRecords())
                 .forEach(export::write);
+        catalog.tables().stream()
+                .filter(table -> Property.Rollup.of(table.relation(), catalog).isEmpty())
+                .forEach(export::writeRollupsOf);
+        catalog.tables().forEach(export::writeExpiry);
         for (long id : CreationOrder.of(catalog)) {
             if (export.lacking.contains(id)) {
                 export.failures.add(original.object(id).orElseThrow() + ", since it uses what is left out");
@@ -241,6 +246,25 @@ public final class Export {
         write(catalog.indexesOf(table), new QualifiedName(table.source(), table.name()));
     }
 
+    private void writeRollupsOf(TableDef from) {
+        for (Property.Rollup rollup :
+                Property.Rollup.from(from.relation(), catalog).toList()) {
+            TableDef table = catalog.tableOfRelation(rollup.object()).orElseThrow();
+            QualifiedName name = new QualifiedName(table.source(), table.name());
+            useZone(rollup.timeZone());
+            add("CREATE TABLE " + name.quoted() + " ON EXPIRY AS\n" + rollup.sql());
+            write(catalog.indexesOf(table), name);
+            writeRollupsOf(table);
+        }
+    }
+
+    /** It comes after the rollups, or a topic's old records could expire before those are there. */
+    private void writeExpiry(TableDef table) {
+        Property.Expiry.of(table.relation(), catalog)
+                .ifPresent(expiry -> add("ALTER TABLE " + new QualifiedName(table.source(), table.name()).quoted()
+                        + " SET " + options(expiry.options(table))));
+    }
+
     private void write(ViewDef view) {
         useZone(view.timeZone());
         add("CREATE MATERIALIZED VIEW " + view.qualifiedName().quoted()
@@ -362,13 +386,14 @@ public final class Export {
     }
 
     private static String with(Map<String, String> options) {
-        return options.isEmpty()
-                ? ""
-                : " WITH "
-                        + list(new TreeMap<>(options)
-                                .entrySet().stream()
-                                        .map(each -> each.getKey() + " = " + Identifiers.literal(each.getValue()))
-                                        .toList());
+        return options.isEmpty() ? "" : " WITH " + options(options);
+    }
+
+    private static String options(Map<String, String> options) {
+        return list(new TreeMap<>(options)
+                .entrySet().stream()
+                        .map(each -> each.getKey() + " = " + Identifiers.literal(each.getValue()))
+                        .toList());
     }
 
     private static String list(List<String> items) {

@@ -72,6 +72,12 @@ final class DefinitionParser {
         if (in.accept("alter")) {
             return columnAlteration();
         }
+        if (in.sees("set") && in.peek(1).is("(")) {
+            return new Statement.SetOptions(optionsAfter("set"));
+        }
+        if (in.accept("reset")) {
+            return new Statement.ResetOptions(in.parenthesizedList(in::label));
+        }
         boolean adds = in.accept("add");
         if (!adds && !in.accept("drop")) {
             throw unsupportedObject("ALTER TABLE ...");
@@ -184,10 +190,14 @@ final class DefinitionParser {
         return !options.isEmpty();
     }
 
-    /** Those after WITH, if it comes next. A value is a name or a constant. */
     private Map<String, String> options() {
+        return optionsAfter("with");
+    }
+
+    /** Those after this word, if it comes next. A value is a name or a constant. */
+    private Map<String, String> optionsAfter(String word) {
         Map<String, String> options = new TreeMap<>();
-        if (in.accept("with")) {
+        if (in.accept(word)) {
             in.expect("(");
             do {
                 String option = in.label();
@@ -240,8 +250,8 @@ final class DefinitionParser {
     private Statement table() {
         boolean ifNotExists = ifNotExists();
         Name name = in.qualifiedName();
-        if (in.sees("as")) {
-            throw SqlException.unsupported("CREATE TABLE AS");
+        if (in.sees("as") || in.sees("with") || in.sees("on")) {
+            return rollup(name, ifNotExists);
         }
         List<Statement.Column> columns = new ArrayList<>();
         List<Statement.PrimaryKey> keys = new ArrayList<>();
@@ -260,6 +270,18 @@ final class DefinitionParser {
         in.refuse("partition", "by");
         in.refuse("inherits");
         return new Statement.CreateTable(name, ifNotExists, columns, keys, options());
+    }
+
+    private Statement rollup(Name name, boolean ifNotExists) {
+        Map<String, String> options = options();
+        if (!in.accept("on", "expiry")) {
+            throw SqlException.unsupported("CREATE TABLE AS");
+        }
+        in.expect("as");
+        Token first = in.peek();
+        in.startStoredText();
+        Query query = queries.query();
+        return new Statement.CreateRollup(name, ifNotExists, options, query, in.textSince(first));
     }
 
     private Statement.Column column(List<Statement.PrimaryKey> keys) {

@@ -38,6 +38,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -237,6 +238,8 @@ public final class NewHistory {
         catalog.roles().recreation().forEach(change -> changes.add(new CatalogChange.ChangeRole(change)));
         catalog.properties(Property.class)
                 .filter(property -> property.isDeclared() || property instanceof Property.SwappedInput)
+                // No row may expire before its rollups are defined.
+                .sorted(Comparator.comparing(Property.Expiry.class::isInstance))
                 .forEach(property -> changes.add(new CatalogChange.SetProperty(property)));
 
         return changes;

@@ -93,7 +93,7 @@ final class SourceChanges {
     CompletableFuture<Bound.Define> declare(Job job, Bound.Define define, Catalog catalog) {
         if (define.changes().isEmpty()
                 || !(define.changes().getFirst() instanceof CatalogChange.CreateTable(TableDef table))
-                || !table.isDeclared()) {
+                || !table.readsRecords()) {
             return CompletableFuture.completedFuture(define);
         }
         SourceDef source = catalog.followed(table.source()).orElseThrow();

@@ -26,8 +26,9 @@ final class AlteredTables {
     /**
      * @param after null if the table is dropped
      * @param isNew whether the transaction itself made the table, so that nobody else has a plan of it
+     * @param changesExpiry whether the source must stop expiring rows by the old rule
      */
-    private record Alteration(TableDef before, @Nullable TableDef after, boolean isNew) {
+    private record Alteration(TableDef before, @Nullable TableDef after, boolean isNew, boolean changesExpiry) {
         /** The added columns that existing rows have no valid value for. */
         Stream<Integer> required() {
             TableDef table = after;
@@ -42,6 +43,7 @@ final class AlteredTables {
         boolean voidsPlans() {
             return !isNew
                     && (after == null
+                            || changesExpiry
                             || !after.visiblePlaces().containsAll(before.visiblePlaces())
                             || !after.defaultsChangedSince(before).isEmpty()
                             || required().findAny().isPresent());
@@ -65,10 +67,19 @@ final class AlteredTables {
 
     /** @param after null if the table is dropped */
     void add(TableDef before, @Nullable TableDef after, boolean isNew) {
+        add(new Alteration(before, after, isNew, false));
+    }
+
+    void addExpiryOf(TableDef table, boolean isNew) {
+        add(new Alteration(table, table, isNew, true));
+    }
+
+    private void add(Alteration next) {
         byTable.merge(
-                before.id(),
-                new Alteration(before, after, isNew),
-                (first, _) -> new Alteration(first.before, after, isNew));
+                next.before.id(),
+                next,
+                (first, _) -> new Alteration(
+                        first.before, next.after, next.isNew, first.changesExpiry || next.changesExpiry));
     }
 
     boolean has(long table) {

@@ -218,6 +218,10 @@ public final class Definitions {
                 base.viewOfRelation(relation).ifPresent(view -> droppedViews.add(view.id()));
                 replaced.remove(relation);
             }
+            change.ruledTable()
+                    .flatMap(overlaid::table)
+                    .filter(table -> !table.isDeclared())
+                    .ifPresent(table -> altered.addExpiryOf(table, created(table.id())));
         }
         visible = replaced.preview(overlaid);
     }

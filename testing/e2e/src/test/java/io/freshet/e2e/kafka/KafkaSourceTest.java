@@ -259,10 +259,7 @@ class KafkaSourceTest {
         trial.assertRefused("42704", "topic absent does not exist", create + "WITH (topic = 'absent')");
         trial.assertRefused("55000", "is compacted", create + "WITH (topic = 'compacted')");
         trial.assertRefused("42P16", "needs a primary key", create + "WITH (topic = 'compacted', envelope = 'upsert')");
-        trial.assertRefused(
-                "0A000",
-                "expire_after",
-                create + "WITH (topic = 'compacted', expire_by = at, expire_after = '2 days')");
+        trial.assertRefused("42P16", "both options", create + "WITH (topic = 'compacted', expire_after = '2 days')");
         trial.assertRefused("55000", "Avro needs a registry", create + "WITH (topic = 'compacted', format = 'avro')");
         trial.assertRefused(
                 "42501",
@@ -347,6 +344,48 @@ class KafkaSourceTest {
             assertThat(KafkaTrial.run(restored, "SELECT reason FROM gps.events_errors"))
                     .containsExactly("it has no value");
         }
+    }
+
+    @Test
+    void rowsComeToExpireUnderAViewThatKeptOnlyTheFirst(@TempDir Path folder) throws Exception {
+        trial.createTopic("aging", 1);
+        trial.createSource("aging", "");
+        for (int n = 1; n <= 300; n++) {
+            trial.send("aging", 0, "" + n % 3, "{'n': %d, 'at': '%d-01-01'}".formatted(n, n <= 200 ? 2001 : 3001));
+        }
+        trial.sql("""
+                CREATE TABLE aging.events (n int, at date) WITH (topic = 'aging');
+                CREATE TABLE aging.states (id int PRIMARY KEY, at timestamp) WITH (topic = 'aging', expire_by = at, expire_after = '1 day');
+                CREATE TABLE aging.past ON EXPIRY AS SELECT nullif(n % 2, 0) AS odd, count(*) FROM aging.events GROUP BY 1;
+                CREATE MATERIALIZED VIEW oldest AS SELECT n FROM aging.events ORDER BY n LIMIT 1;
+                CREATE MATERIALIZED VIEW over_oldest AS SELECT n + 1 FROM oldest""");
+        assertThat(trial.fresh("over_oldest")).containsExactly("2");
+        trial.assertRefused(
+                "0A000",
+                "an append table",
+                "CREATE TABLE aging.x ON EXPIRY AS SELECT id, count(*) FROM aging.states GROUP BY 1");
+
+        trial.sql("ALTER TABLE aging.events SET (expire_by = at, expire_after = '1 day')");
+        trial.send("aging", 0, "1", "{'n': 301, 'at': '2001-01-01'}");
+        eventually(() -> assertThat(trial.sql("TABLE aging.past")).containsExactlyInAnyOrder("1|101", "|100"));
+        assertThat(trial.fresh("over_oldest")).containsExactly("202");
+        eventually(() -> assertThat(trial.sql("SELECT id FROM aging.states")).containsExactlyInAnyOrder("0", "2"));
+        assertThat(trial.sql("SELECT count FROM aging.past WHERE odd = 1")).containsExactly("101");
+        assertThat(trial.cluster.freshet("export").succeeded())
+                .containsSubsequence(
+                        "CREATE TABLE aging.events",
+                        "CREATE TABLE aging.past ON EXPIRY AS",
+                        "ALTER TABLE aging.events SET (expire_after = '1 day', expire_by = 'at')");
+
+        trial.cluster.freshet("backup", "--to", folder.resolve("backup")).succeeded();
+        trial.send("aging", 0, "1", "{'n': 2, 'at': '2001-01-01'}");
+        try (TestCluster restored = TestCluster.restore(folder.resolve("backup"), trial.cluster)) {
+            eventually(() -> assertThat(KafkaTrial.run(restored, "TABLE aging.past"))
+                    .containsExactlyInAnyOrder("1|101", "|101"));
+            assertThat(KafkaTrial.run(restored, "REFRESH MATERIALIZED VIEW oldest", "TABLE oldest"))
+                    .containsExactly("201");
+        }
+        trial.sql("DROP TABLE aging.past", "DROP SOURCE aging CASCADE");
     }
 
     @Test

@@ -3,10 +3,12 @@ package io.freshet.e2e.kafka;
 import static io.freshet.e2e.kafka.KafkaTrial.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.e2e.ExpiryRecord;
 import io.freshet.e2e.TestCluster;
 import io.freshet.servers.KafkaBroker;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -31,6 +33,8 @@ class TopicFaultsTest {
 
     /** How many steps each writer takes before a fault, and again after it. */
     private static final int STEPS = 40;
+
+    private static final int LIFE_SECONDS = 2;
 
     private static final List<KafkaBroker> BROKERS = new ArrayList<>();
 
@@ -117,11 +121,16 @@ class TopicFaultsTest {
                 Connection session = KafkaTrial.connect(trial.cluster)) {
             AtomicInteger seen = new AtomicInteger();
             Loop reader = new Loop(seed, 50, _ -> read(session, name, traffic, seen));
+            int firstWithExpiry = (int) (seed % 2);
             for (int round = 0; round < ROUNDS; round++) {
                 List<Loop> writers = Stream.<Step>of(traffic::sendEvent, traffic::sendState, traffic::sendTransaction)
                         .map(step -> new Loop(random.nextLong(), 10, step))
                         .toList();
                 writers.forEach(writer -> writer.await(STEPS));
+                if (round == firstWithExpiry) {
+                    eventually(() -> trial.sql("ALTER TABLE " + name + ".aging SET (expire_by = at, expire_after = '"
+                            + LIFE_SECONDS + " s')"));
+                }
                 strike(
                         faults.get(round % faults.size()),
                         random,
@@ -136,6 +145,8 @@ class TopicFaultsTest {
                 traffic.settle();
                 checkSettled(name, traffic);
             }
+            eventually(() -> assertThat(trial.fresh(name + "_aging")).noneMatch(row -> row.startsWith("live")));
+            reader.await(2);
             reader.isOver = true;
             reader.ended.join();
             eventually(() -> assertThat(traffic.isCompacted())
@@ -166,9 +177,18 @@ class TopicFaultsTest {
                 CREATE TABLE %1$s.states (k int PRIMARY KEY, v int) WITH (topic = '%1$s-states');
                 CREATE MATERIALIZED VIEW %1$s_events AS SELECT p, o, id::text FROM %1$s.events
                     UNION ALL SELECT partition, record_offset, convert_from(value, 'UTF8') FROM %1$s.events_errors;
+                CREATE TABLE %1$s.whole %2$s;
+                CREATE TABLE %1$s.aging %2$s;
+                %3$s;
+                CREATE MATERIALIZED VIEW %1$s_aging AS %4$s;
                 CREATE MATERIALIZED VIEW %1$s_states AS TABLE %1$s.states;
                 CREATE MATERIALIZED VIEW %1$s_orphans WITH (consistency = 'causal') AS
-                    SELECT e.id FROM %1$s.events e LEFT JOIN orders.%1$s p USING (id) WHERE e.placed AND p.id IS NULL""".formatted(name)));
+                    SELECT e.id FROM %1$s.events e LEFT JOIN orders.%1$s p USING (id) WHERE e.placed AND p.id IS NULL""".formatted(
+                        name,
+                        "(id bigint, truck int, at timestamptz, km bigint) WITH (topic = '" + name
+                                + "', partition_column = truck, timestamp_column = at, offset_column = km)",
+                        ExpiryRecord.rollup(name + ".past", name + ".aging"),
+                        ExpiryRecord.view(name + ".aging", name + ".past", name + ".whole"))));
     }
 
     private static void read(Connection session, String name, Traffic traffic, AtomicInteger seen) throws Exception {
@@ -176,6 +196,12 @@ class TopicFaultsTest {
         assertThat(events).isGreaterThanOrEqualTo(seen.getAndSet(events));
         traffic.checkStates(KafkaTrial.run(session, "TABLE " + name + "_states"), 0);
         assertThat(KafkaTrial.run(session, "TABLE " + name + "_orphans")).isEmpty();
+        ExpiryRecord aging = new ExpiryRecord(KafkaTrial.run(session, "TABLE " + name + "_aging").stream()
+                .map(row -> List.of(row.split("\\|", -1)))
+                .toList());
+        // Its times are rounded.
+        long latest = Instant.now().getEpochSecond() + 1 - LIFE_SECONDS;
+        assertThat(aging.check()).allMatch(event -> event.at() != null && event.at() <= latest);
     }
 
     /** The brokers have all that will ever be committed, and no transaction is open. So the first fresh read must have it all. */

@@ -141,6 +141,11 @@ public final class MomentClock {
         return OptionalLong.of(timeMicros);
     }
 
+    /** For what can't be undone: the time now, or the voters' clocks if they are behind it. */
+    public OptionalLong surelyPastMicros() {
+        return read().isEmpty() ? OptionalLong.empty() : OptionalLong.of(timeMicros + Math.min(0, gapMicros));
+    }
+
     /** Whether the time has been set back since it showed this. */
     boolean isBefore(long earlierReading) {
         return timeMicros < earlierReading;

@@ -23,6 +23,7 @@ final class Pump {
     private final Copier copier;
     private final TableKeeper keeper;
     private final Drafts drafts;
+    private final Expiring expiring;
     private long witnessed;
 
     /** Changes up to here may be for tables that have since been replaced. */
@@ -34,6 +35,7 @@ final class Pump {
         this.copier = new Copier(attempt, connection);
         this.keeper = new TableKeeper(attempt, link, connection, copier);
         this.drafts = new Drafts(attempt, this::isCalm);
+        this.expiring = new Expiring(attempt, connection, keeper::has);
         attempt.afterEachCommand(copier::wake);
     }
 
@@ -143,6 +145,7 @@ final class Pump {
             attempt.log.witnessed(ticket);
         }
         copier.advance();
+        expiring.advance();
         if (attempt.isInTransaction()) {
             ask();
         } else {
@@ -167,7 +170,7 @@ final class Pump {
             }
             edits = kept.toBytes();
         }
-        attempt.append(new Command.Commits(whole.positions(), whole.ids(), ends, edits, whole.upto(), whole.cursor()));
+        expiring.append(new Command.Commits(whole.positions(), whole.ids(), ends, edits, whole.upto(), whole.cursor()));
     }
 
     private boolean isCalm() {

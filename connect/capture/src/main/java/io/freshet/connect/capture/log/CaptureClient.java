@@ -13,6 +13,7 @@ import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.source.BigTransaction;
+import io.freshet.source.ExpiryOrder;
 import io.freshet.source.SourceProbe;
 import io.freshet.source.SourceProbe.Verdict;
 import java.time.Duration;
@@ -145,6 +146,13 @@ public final class CaptureClient implements CaptureLog {
         long id = nextId++;
         questions.put(id, new Question(callback, env.schedule(timeout, () -> answer(id, Optional.empty()))));
         link.send(new CaptureProtocol.Summarize(id));
+    }
+
+    @Override
+    public void expire(ExpiryOrder order) {
+        if (link.isWritable()) {
+            link.send(new CaptureProtocol.Expire(order));
+        }
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.freshet.runtime.Env;
 import io.freshet.runtime.ForwardingEnv;
 import io.freshet.runtime.net.Protocol;
 import io.freshet.source.BigTransaction;
+import io.freshet.source.ExpiryOrder;
 import io.freshet.source.SourceProbe;
 import java.util.HexFormat;
 import java.util.List;
@@ -76,6 +77,10 @@ public final class CaptureProtocol {
     @Tag(202)
     @Since(7)
     record Load(SavedLog piece) implements Request {}
+
+    @Tag(203)
+    @Since(7)
+    record Expire(ExpiryOrder order) implements Request {}
 
     public sealed interface Reply {}
 

@@ -105,6 +105,10 @@ final class CapturedTables {
         return database;
     }
 
+    Housekeeper housekeeper() {
+        return housekeeper;
+    }
+
     EntryWindow window() {
         return window;
     }

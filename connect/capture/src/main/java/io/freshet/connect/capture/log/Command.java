@@ -9,6 +9,8 @@ import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.TableDef;
 import io.freshet.source.log.RowBlock;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,17 @@ public sealed interface Command {
             implements Command {
         public Commits(long[] positions, int[] ids, int[] ends, byte[] edits, long upto, @Nullable Cursor cursor) {
             this(positions, ids, ends, edits, upto, cursor, ClusterVersion.spoken() >= 7 ? Boolean.TRUE : null);
+        }
+
+        /** With more edits at {@code upto}: in the transaction that is there, or else in one of their own. */
+        public Commits endingWith(byte[] more) {
+            int last = positions.length - (positions.length > 0 && positions[positions.length - 1] == upto ? 1 : 0);
+            long[] allPositions = Arrays.copyOf(positions, last + 1);
+            int[] allEnds = Arrays.copyOf(ends, last + 1);
+            allPositions[last] = upto;
+            allEnds[last] = edits.length + more.length;
+            byte[] all = ByteBuffer.allocate(allEnds[last]).put(edits).put(more).array();
+            return new Commits(allPositions, Arrays.copyOf(ids, last + 1), allEnds, all, upto, cursor, marksSpoiling);
         }
     }
 

@@ -12,7 +12,9 @@ import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.net.Link;
+import io.freshet.source.ExpiryOrder;
 import io.freshet.source.SourceProbe;
+import io.freshet.source.expiry.Expirer;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.state.DatabaseImage;
 import io.freshet.source.state.Overlay;
@@ -50,6 +52,7 @@ public final class Intake {
     private final CapturedTables tables;
     private final Verdicts verdicts;
     private final DraftReports drafts;
+    private final Expirer expirer;
     private final Set<Link<CaptureProtocol.Reply>> clients = new LinkedHashSet<>();
     /** What is to be done once the commands proposed so far have been applied, by their count. */
     private final Deque<Map.Entry<Long, Runnable>> afterApplying = new ArrayDeque<>();
@@ -70,6 +73,7 @@ public final class Intake {
         this.group = group;
         this.tables = tables;
         this.drafts = new DraftReports(env);
+        this.expirer = new Expirer(tables.database(), tables.housekeeper(), env.metrics());
         this.feeds = newFeeds();
         this.verdicts = new Verdicts(tables.standing());
     }
@@ -127,6 +131,11 @@ public final class Intake {
     /** Whether a majority of the voters have more free disk than their reserve. */
     public boolean hasDiskRoom() {
         return group.hasDiskRoom();
+    }
+
+    /** It has the controller's latest order. */
+    public Expirer expirer() {
+        return expirer;
     }
 
     public Standing standing() {
@@ -254,6 +263,7 @@ public final class Intake {
                         });
                     case CaptureProtocol.Load(SavedLog piece) -> load(piece, link);
                     case CaptureProtocol.Judge judge -> verdicts.ask(judge, link, Check.notNull(feeder, "the feeder"));
+                    case CaptureProtocol.Expire(ExpiryOrder order) -> expirer.take(order);
                     case CaptureProtocol.WatchBigTransactions _ -> drafts.watch(link);
                     case CaptureProtocol.Summarize(long id) ->
                         whenConfirmed(() -> link.send(new CaptureProtocol.Summarized(id, summary())));
@@ -307,6 +317,7 @@ public final class Intake {
         unapplied.clear();
         afterApplying.clear();
         drafts.end();
+        expirer.close();
         if (givingUp == null) {
             feeds.stop();
         } else {

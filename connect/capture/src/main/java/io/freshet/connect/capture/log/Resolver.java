@@ -267,6 +267,10 @@ final class Resolver {
 
     private boolean resolve(Changes edits, Rows rows) {
         while (edits.next()) {
+            if (ExpiryEdits.isOne(edits)) {
+                ExpiryEdits.apply(edits, database, rows);
+                continue;
+            }
             long table = edits.tableId();
             PartCopy copy = copies.of(table, edits.key());
             Slice oldKey = edits.oldRow();

@@ -1,0 +1,91 @@
+package io.freshet.source.expiry;
+
+import io.freshet.plan.ExpiryRule;
+import io.freshet.source.ExpiryOrder;
+import io.freshet.source.state.Database;
+import io.freshet.source.state.Housekeeper;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the rows that the controller's latest {@link ExpiryOrder} lets go, a commit's worth at a time and each table in its turn. */
+public final class Expirer {
+    private final Database database;
+    private final Housekeeper housekeeper;
+    private final MeterRegistry metrics;
+
+    private Map<Long, TableExpiry> byTable = new LinkedHashMap<>();
+    /** Those that may have rows to let go. */
+    private final Set<TableExpiry> due = new LinkedHashSet<>();
+
+    /**
+     * One commit: deletes, and what they add to rollups. All of it must be made, from the old rows that it has, or none.
+     *
+     * @param onMade counts it
+     */
+    @SuppressWarnings("ArrayRecordComponent") // None is compared.
+    public record Step(ExpiryRule rule, byte[] changes, Runnable onMade) {}
+
+    public Expirer(Database database, Housekeeper housekeeper, MeterRegistry metrics) {
+        this.database = database;
+        this.housekeeper = housekeeper;
+        this.metrics = metrics;
+    }
+
+    public void take(ExpiryOrder order) {
+        Map<Long, TableExpiry> before = byTable;
+        byTable = new LinkedHashMap<>();
+        for (ExpiryRule rule : order.rules()) {
+            TableExpiry known = before.remove(rule.table().id());
+            if (known != null && !known.rule().equals(rule)) {
+                known.close(known.rule().expiry().column() != rule.expiry().column());
+                known = null;
+            }
+            TableExpiry table = known == null ? new TableExpiry(rule, database, housekeeper, metrics) : known;
+            table.advanceTo(order.unixMicros());
+            byTable.put(rule.table().id(), table);
+        }
+        before.values().forEach(table -> table.close(true));
+        due.retainAll(Set.copyOf(byTable.values()));
+        due.addAll(byTable.values());
+    }
+
+    /** Whether {@link #next} may find anything before the next order. */
+    public boolean hasMore() {
+        return !due.isEmpty();
+    }
+
+    /**
+     * Looks at up to about so many rows of the next table that is allowed. A step that is not made is found again after a later order.
+     *
+     * @return null if none of them can go
+     */
+    public @Nullable Step next(int mostRows, Predicate<ExpiryRule> allowed) {
+        Iterator<TableExpiry> first = due.iterator();
+        if (!first.hasNext()) {
+            return null;
+        }
+        TableExpiry table = first.next();
+        first.remove();
+        if (!table.hasRows() || !allowed.test(table.rule())) {
+            return null;
+        }
+        Step step = table.next(mostRows);
+        if (table.hasMore()) {
+            due.add(table);
+        }
+        return step;
+    }
+
+    /** The leadership has ended, and with it every range index. */
+    public void close() {
+        take(new ExpiryOrder(List.of(), 0));
+        database.tables().forEach(table -> table.ranges().clear());
+    }
+}

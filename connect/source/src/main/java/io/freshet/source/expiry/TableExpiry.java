@@ -1,0 +1,161 @@
+package io.freshet.source.expiry;
+
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.Vector;
+import io.freshet.core.storage.Slice;
+import io.freshet.plan.ExpiryRule;
+import io.freshet.plan.Padding;
+import io.freshet.source.log.Changes;
+import io.freshet.source.state.Database;
+import io.freshet.source.state.Housekeeper;
+import io.freshet.source.state.RangeIndex;
+import io.freshet.source.state.RangeTree;
+import io.freshet.source.state.Ranks;
+import io.freshet.source.state.Table;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One table's rows on their way out. Each pass goes through its range index from the oldest row to the last that has expired, so it costs nothing
+ * for the rows that stay, and no row that can't go holds up the others.
+ */
+final class TableExpiry {
+    /** What a row may weigh, on average, before a step takes fewer. */
+    private static final int BYTES_PER_ROW = 256;
+
+    private static final int KEYS_AT_ONCE = 16;
+
+    private final ExpiryRule rule;
+    private final Database database;
+    private final Housekeeper housekeeper;
+    private final MeterRegistry metrics;
+    private final Ranks ranks;
+    private final List<Folding> foldings;
+    private final Counter expired;
+    private final Meter stuckGauge;
+    private RangeTree.@Nullable Spot next;
+    private long lastExpired;
+    private long stuckInPass;
+    private volatile long stuck;
+
+    TableExpiry(ExpiryRule rule, Database database, Housekeeper housekeeper, MeterRegistry metrics) {
+        this.rule = rule;
+        this.database = database;
+        this.housekeeper = housekeeper;
+        this.metrics = metrics;
+        this.ranks = new Ranks(rule.table(), rule.expiry().column());
+        this.foldings = rule.rollups().stream().map(Folding::new).toList();
+        this.expired = Counter.builder("freshet.expired.rows")
+                .description("Rows that this leader has let expire")
+                .tags("source", rule.table().source(), "table", rule.table().name())
+                .register(metrics);
+        this.stuckGauge = Gauge.builder("freshet.expiry.stuck.rows", () -> stuck)
+                .description("Rows that stay past their time, because a rollup fails on them")
+                .tags("source", rule.table().source(), "table", rule.table().name())
+                .register(metrics);
+    }
+
+    ExpiryRule rule() {
+        return rule;
+    }
+
+    void advanceTo(long unixMicros) {
+        lastExpired = rule.lastExpiredAt(unixMicros);
+    }
+
+    boolean hasRows() {
+        Table table = database.find(rule.table().id());
+        return table != null && table.rowCount() > 0;
+    }
+
+    /** Whether a pass is under way. */
+    boolean hasMore() {
+        return next != null;
+    }
+
+    Expirer.@Nullable Step next(int mostRows) {
+        Table table = database.table(rule.table().id());
+        RangeTree.Cursor cursor = indexOf(table)
+                .tree()
+                .cursor(Objects.requireNonNullElse(next, RangeTree.Spot.FIRST), lastExpired, false);
+        List<Slice> keys = new ArrayList<>();
+        List<Slice> rows = new ArrayList<>();
+        for (long room = (long) mostRows * BYTES_PER_ROW; room > 0 && cursor.next() != null; ) {
+            for (Slice key : cursor.take(KEYS_AT_ONCE)) {
+                // The index has yet to see what a big transaction has just done.
+                Slice row = table.get(key);
+                room -= Math.max(BYTES_PER_ROW, row == null ? 0 : row.length());
+                if (row != null && ranks.ofRow(row).orElse(Long.MAX_VALUE) <= lastExpired) {
+                    keys.add(key);
+                    rows.add(row);
+                }
+            }
+        }
+        next = cursor.next();
+        Expirer.Step step = rows.isEmpty() ? null : stepFor(keys, rows);
+        if (next == null) {
+            stuck = stuckInPass;
+            stuckInPass = 0;
+        }
+        return step;
+    }
+
+    void close(boolean dropsIndex) {
+        metrics.remove(stuckGauge);
+        Table table = database.find(rule.table().id());
+        if (dropsIndex) {
+            metrics.remove(expired);
+        }
+        if (dropsIndex && table != null) {
+            table.ranges().removeIf(index -> index.ranks().column() == ranks.column());
+        }
+    }
+
+    private RangeIndex indexOf(Table table) {
+        RangeIndex index = table.rangeOn(ranks.column());
+        if (index == null) {
+            index = table.addRange(ranks);
+            housekeeper.wake();
+        }
+        return index;
+    }
+
+    private Expirer.@Nullable Step stepFor(List<Slice> keys, List<Slice> rows) {
+        RowBuilder changes = new RowBuilder();
+        BitSet staying = fold(rows, changes);
+        for (int row = staying.nextClearBit(0); row < rows.size(); row = staying.nextClearBit(row + 1)) {
+            Changes.append(changes, rule.table().id(), keys.get(row), rows.get(row), null);
+        }
+        stuckInPass += staying.cardinality();
+        int count = rows.size() - staying.cardinality();
+        return count == 0 ? null : new Expirer.Step(rule, changes.toBytes(), () -> expired.increment(count));
+    }
+
+    /** Adds the rollups' changes, and gives the rows that one of them fails on. Those count in none. */
+    private BitSet fold(List<Slice> rows, RowBuilder changes) {
+        BitSet failed = new BitSet();
+        if (foldings.isEmpty()) {
+            return failed;
+        }
+        RowBatch.Builder batch = RowBatch.builder();
+        rows.forEach(row -> batch.add(1, row.data(), row.offset(), row.length()));
+        Vector[] columns = Padding.of(rule.table())
+                .apply(batch.build())
+                .toColumns(rule.table().columns().size());
+        int known;
+        do {
+            known = failed.cardinality();
+            changes.clear();
+            foldings.forEach(folding -> folding.fold(columns, rows.size(), failed, database, changes));
+        } while (failed.cardinality() > known);
+        return failed;
+    }
+}

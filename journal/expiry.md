@@ -1,0 +1,55 @@
+# Rows that expire, and totals that don't
+
+**The problem.** Nothing could forget. One retention `DELETE` of 255,000 rows stalled ingest for 7 s and views for 12 s, and erased the old hourly totals. Deleting 100 rows of
+2 million took 2 s, since tables lie in the order of their keys' hashes and their indexes knew only equality. Most options below were dropped by argument, and not measured.
+
+## Finding the oldest rows
+
+| Option | Verdict |
+| --- | --- |
+| The existing index, on the time cut to a second | It can't say which second is the next with rows, and serves no `DELETE`. |
+| A B-tree with its upper levels on the heap | A second kind of storage, with its own spills and images. |
+| The least and greatest time of each page | Pages are by hash, so each has old rows and new. |
+| **A trie in an ordinary spilling map** | Chosen. It spills, and has images for long statements, for nothing. |
+
+A node is found by its depth and path, so a change starts at the depth of the last one. Times that come in order read and write one leaf. The existing trie keeps a count in every node, and so writes the whole path.
+
+Only the leader has it. That needs no log entry and no stored format, and followers keep their tables on disk, where each change of an index would cost a read. The price is a
+pass over the table after a failover, during which expiry lags.
+
+## Who says that it is time
+
+A delete can't be taken back, so a primary's own clock won't do: the simulator's clock faults, of up to a day, would empty a table. The controller already keeps a time that follows
+a leap only if most machines do. It also has the catalog, so it sends the rules with the time, and no source stores any.
+
+That leaves the order that is late. After `RESET` has returned, and a user has loaded old rows, it must not delete them. A built-in table has fences, so a change of the rule
+passes one, and an order counts only for its generation. Capture has none. It finds the rows first, and then has the quorum confirm the rule. In the other order, a row that came after the `ALTER` could be found under the rule from before it.
+
+Capture has no positions of its own either. A step rides on the stream's next one. The leader has worked it out from rows that edits in flight may change, so it carries their hashes and is made whole or not at all.
+
+## Views that counted on nothing going
+
+A top-k over an append table keeps only each key's first rows.
+
+| Option | Verdict |
+| --- | --- |
+| Never count on it, since any table may be altered | Every latest-position view would keep every event. |
+| Refuse the `ALTER` while the table has views | Users add expiry just when the table has grown too big under its views. |
+| Copy the table again under a new id | It loses the rows that the topic no longer has. |
+| **Treat the first rule as upstream DDL** | Chosen. Capture already freezes and plans again the views that a change of a table no longer suits, before it logs more. It took one more test of staleness. |
+
+The mark is never cleared, since a view that is behind may yet meet a delete.
+
+## Totals
+
+| Option | Verdict |
+| --- | --- |
+| A view that ignores deletes by expiry | It no longer equals a recomputation, and can't be filled again after a lost store or a replacement. |
+| A sink into a table, which keeps rows that leave through expiry | An hour's count falls for an hour before its row leaves, so the sink must tell those changes from corrections. Late rows meet a total that the view has forgotten. It lags, so a sink that is away loses totals, or holds expiry back. |
+| Close each window, and copy it once | It needs a bound on lateness, and drops what is later. |
+| **Add each row to a second table in the commit that deletes it** | Chosen. |
+
+Both are ordinary tables of one log, so every frontier, backup and failover has each row in exactly one of them, with no new promise. Rows only enter the totals, so `min` and `max` need no state.
+The costs: the user writes the `UNION ALL`, only four aggregates fold, and a rollup can't join.
+
+A row on which the rollup fails stays in its table. Dropping it would lose a total in silence, and stopping would let one bad row fill the disk. An upsert table gets no rollup, since `RESYNC` reads its old rows again.
