@@ -19,7 +19,12 @@ public sealed interface CatalogChange permits Premise, CatalogChange.Step {
     @Tag(1)
     record CreateSource(SourceDef source) implements Step {}
 
-    /** Makes this the definition of the source with its id. */
+    /** Adds a built-in source, whose nodes have joined the cluster. */
+@Tag(200)
+@Since(7)
+record CreateBuiltIn(String name) implements Step {}
+
+/** Makes this the definition of the source with its id. */
     @Tag(2)
     record AlterSource(SourceDef source) implements Step {}
 

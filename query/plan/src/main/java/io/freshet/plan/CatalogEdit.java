@@ -51,6 +51,10 @@ final class CatalogEdit {
                 hasPremises = true;
             }
             case CatalogChange.CreateSource(SourceDef source) -> create(source);
+            case CatalogChange.CreateBuiltIn(String name) -> {
+                next.requireNoSource(name);
+                next.sources.add(name);
+            }
             case CatalogChange.AlterSource(SourceDef source) ->
                 followed(source.id()).ifPresent(old -> {
                     next.followed.put(old.name(), source);

@@ -125,6 +125,7 @@ final class Admissions {
         Membership next;
         try {
             next = current.apply(request.call().change());
+requireFreeNames(next);
             SpokenVersion.require(next.spokenVersion(), env.current().version().own());
         } catch (IllegalArgumentException | VersionException e) {
             request.reply()
@@ -139,6 +140,16 @@ final class Admissions {
         }
         // Even an unchanged membership is logged, which proves that this is still the leader.
         record(next, () -> request.reply().accept(new ControllerCalls.Members(next)));
+    }
+
+    /** Readers tell a built-in source from a followed one by its nodes. */
+    private void requireFreeNames(Membership next) {
+        for (NodeSpec node : next.nodes()) {
+            String source = node.source();
+            if (source != null && !env.config().isBuiltIn(source) && state.catalog().schemaNamed(source).isPresent()) {
+                throw new IllegalArgumentException("a source or schema has the name " + source + " already");
+            }
+        }
     }
 
     private void record(Membership membership, Runnable then) {

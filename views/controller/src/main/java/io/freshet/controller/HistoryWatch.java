@@ -37,10 +37,14 @@ final class HistoryWatch {
         this.state = state;
         this.proposer = proposer;
         this.stores = stores;
-        probes.forEach((name, probe) -> probe.insistOn(state.witness().sources().get(name)));
+        probes.forEach(this::watch);
         this.timers = List.of(
                 env.every(PERIOD, () -> probes.forEach(this::examine)),
                 env.every(SHARDS_PERIOD, () -> witness(stores.bookmarks())));
+    }
+
+    void watch(String source, SourceProbe probe) {
+        probe.insistOn(state.witness().sources().get(source));
     }
 
     /** What to log with a moment of these sources. */

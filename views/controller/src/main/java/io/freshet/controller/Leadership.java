@@ -121,7 +121,7 @@ final class Leadership {
         for (String name : state.catalog().sources()) {
             probes.put(
                     name,
-                    state.catalog().followed(name).map(followedProbes).orElseGet(() -> SourceProbe.connect(env, name)));
+                    probeOf(name));
         }
         int standbys = Math.toIntExact(env.config().get(ClusterSetting.STANDBYS));
         clock = new MomentClock(clocks, tick, state.moments(), state::isTimeRead);
@@ -314,14 +314,19 @@ final class Leadership {
                 Check.notNull(probes.remove(name), "the probe").close();
             }
         }
-        for (SourceDef source : state.catalog().followed()) {
-            if (!probes.containsKey(source.name())) {
-                SourceProbe probe = followedProbes.apply(source);
-                probes.put(source.name(), probe);
-                finder.add(source.name(), probe);
-                watchBigTransactions(source.name(), probe);
+        for (String name : state.catalog().sources()) {
+            if (!probes.containsKey(name)) {
+                SourceProbe probe = probeOf(name);
+                probes.put(name, probe);
+                finder.add(name, probe);
+                watchBigTransactions(name, probe);
+                histories.watch(name, probe);
             }
         }
+    }
+
+    private SourceProbe probeOf(String source) {
+        return state.catalog().followed(source).map(followedProbes).orElseGet(() -> SourceProbe.connect(env, source));
     }
 
     private void watchBigTransactions(String source, SourceProbe probe) {

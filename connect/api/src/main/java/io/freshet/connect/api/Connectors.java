@@ -12,13 +12,24 @@ import java.util.TreeMap;
 public final class Connectors {
     private final Map<String, Connector> byKind = new TreeMap<>();
 
+    private final SourceNodes builtIn;
+
     public Connectors(Connector... all) {
+        this(SourceNodes.NONE, all);
+    }
+
+    public Connectors(SourceNodes builtIn, Connector... all) {
+        this.builtIn = builtIn;
         for (Connector each : all) {
             Check.that(byKind.put(each.kind(), each) == null, "two connectors are of the kind %s", each.kind());
         }
     }
 
-    /** A catalog has no source that some node can't follow. */
+    public SourceNodes builtIn() {
+return builtIn;
+}
+
+/** A catalog has no source that some node can't follow. */
     public Connector of(SourceDef source) {
         return Check.notNull(byKind.get(source.kind()), "the source's connector");
     }

@@ -4,13 +4,16 @@ import io.freshet.plan.SourceOption;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A statement about a followed source. Its options hold passwords, so it must never be logged or kept. */
+/** A statement about a source. Its options hold passwords, so it must never be logged or kept. */
 public record SourceStatement(String name, Action action) implements Statement.Unbound {
     public sealed interface Action {}
 
     public record Create(boolean ifNotExists, String kind, List<SourceOption.Text> options) implements Action {}
 
-    /** {@code ALTER SOURCE ... SET}. */
+    /** CREATE SOURCE without FROM. */
+public record CreateBuiltIn(boolean ifNotExists) implements Action {}
+
+/** {@code ALTER SOURCE ... SET}. */
     public record Alter(List<SourceOption.Text> options) implements Action {}
 
     /**
@@ -36,7 +39,7 @@ public record SourceStatement(String name, Action action) implements Statement.U
     public record Drop(boolean ifExists, boolean cascade) implements Action {}
 
     public String tag() {
-        return (action instanceof Create ? "CREATE" : action instanceof Drop ? "DROP" : "ALTER") + " SOURCE";
+        return (action instanceof Create || action instanceof CreateBuiltIn ? "CREATE" : action instanceof Drop ? "DROP" : "ALTER") + " SOURCE";
     }
 
     @Override

@@ -36,6 +36,9 @@ final class SourceBinder {
         if (statement.action() instanceof SourceStatement.Create create) {
             return create(statement, create.ifNotExists());
         }
+        if (statement.action() instanceof SourceStatement.CreateBuiltIn create) {
+            return create(statement, create.ifNotExists());
+        }
         SourceDef source = catalog.followed(name).orElse(null);
         if (source == null) {
             String missing = "source \"" + name + "\" does not exist";

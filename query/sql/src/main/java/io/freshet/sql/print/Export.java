@@ -47,7 +47,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a catalog as the statements that make it again, in a cluster with the same built-in sources. They hold no password. */
+/** Writes a catalog as the statements that make it again. They hold no password. */
 public final class Export {
     private static final String UTC = "UTC";
 
@@ -91,6 +91,9 @@ public final class Export {
 
         export.useZone(null);
         export.writeRoles();
+        catalog.sources().stream()
+                .filter(source -> catalog.followed(source).isEmpty() && !catalog.tablesOf(source).isEmpty())
+                .forEach(source -> export.add("CREATE SOURCE IF NOT EXISTS " + Identifiers.quote(source)));
         catalog.followed().forEach(export::write);
         catalog.schemas().stream()
                 .filter(name ->

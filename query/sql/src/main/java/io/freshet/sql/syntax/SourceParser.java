@@ -23,7 +23,9 @@ final class SourceParser {
         if (in.accept("create", "source")) {
             boolean ifNotExists = in.accept("if", "not", "exists");
             String name = in.name();
-            in.expect("from");
+            if (!in.accept("from")) {
+return new SourceStatement(name, new SourceStatement.CreateBuiltIn(ifNotExists));
+}
             return new SourceStatement(name, new SourceStatement.Create(ifNotExists, in.label(), options()));
         }
         if (in.accept("drop", "source")) {

@@ -95,9 +95,8 @@ public final class Backup {
     }
 
     private static Summary write(LocalCluster cluster, Admin admin, BackupFolder backup) throws IOException {
-        ClusterConfig config = admin.config();
-
         Manifest manifest = findMoment(admin);
+        ClusterConfig config = withSourcesOf(manifest, admin.config());
         long rows = 0;
         for (String source : config.sources()) {
             rows += dump(admin, source, manifest, backup);
@@ -126,6 +125,13 @@ public final class Backup {
                 Catalog.of(manifest.catalog()).views().size(),
                 manifest.frontier(),
                 skipped);
+    }
+
+    /** A source's nodes join the cluster before the catalog has it. */
+    private static ClusterConfig withSourcesOf(Manifest manifest, ClusterConfig config) {
+        Frontier moment = manifest.frontier();
+        require(config.sources().containsAll(moment.sources()), "a source has just been added: take the backup again");
+        return config.withNodes(config.nodes().stream().filter(node -> node.source() == null || moment.has(node.source())).toList());
     }
 
     /** A moment of every built-in source, and the catalog as it was then. */

@@ -141,8 +141,12 @@ public final class LocalCluster {
 
     /** Makes the nodes that are started from here on end when this process does, even if it is killed. */
     public void tieNodesToThisProcess() {
-        extraJvmOptions.add(
-                "-D" + NodeMain.OWNER_PROPERTY + "=" + ProcessHandle.current().pid());
+        tieNodesTo(ProcessHandle.current().pid());
+    }
+
+    /** The same for another process. */
+    public void tieNodesTo(long pid) {
+        extraJvmOptions.add("-D" + NodeMain.OWNER_PROPERTY + "=" + pid);
     }
 
     /** Starts every node that isn't running, and returns when the cluster serves. */

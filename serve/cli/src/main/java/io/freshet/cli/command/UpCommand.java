@@ -67,11 +67,16 @@ final class UpCommand extends ClusterCommand {
                         cluster.folder().urlFile().toString().replace("'", "'\\''"));
     }
 
+    /** The command that made a cluster goes on starting it after a CREATE SOURCE. */
+    private boolean isAsFounded(ClusterConfig config) {
+        return sources != null && Layout.named(sources).stream().sorted().toList().equals(config.foundingSources());
+    }
+
     private LocalCluster existing() throws IOException {
         LocalCluster cluster = clusterOfThisRelease();
         Layout layout = Layout.of(cluster.config());
         CommandException.require(
-                layout.choosing(sources, options.workers, options.port)
+                layout.choosing(isAsFounded(cluster.config()) ? null : sources, options.workers, options.port)
                         .withCaptureGroups(options.captureGroups)
                         .equals(layout),
                 dir + " holds a cluster made with " + layout + ": leave those options out, or use another folder");

@@ -1,5 +1,6 @@
 package io.freshet.cli.machines;
 
+import java.util.Objects;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.CommandException;
@@ -29,7 +30,8 @@ import java.util.stream.Stream;
  */
 public final class Placer {
     private static final int VOTERS = 3;
-    private static final String NOWHERE = "";
+    private static final int LEAST_REPLICAS = 2;
+private static final String NOWHERE = "";
 
     /** The ports before this are left to gateways' clients. */
     static final int FIRST_NODE_PORT = 10;
@@ -98,7 +100,9 @@ public final class Placer {
 
     /** The same, with a choice for the sources that have fewer replicas than the others. */
     public static Membership.Change change(Blueprint layout, ClusterConfig config, Replicas replicas) {
-        require(layout.sources().equals(config.foundingSources()), "a cluster's built-in sources can't be changed");
+        require(
+                layout.sources().containsAll(config.foundingSources()) && config.sources().containsAll(layout.sources()),
+                "a layout can't change a cluster's built-in sources: add one with CREATE SOURCE");
         Placer placer = new Placer(layout, config.nodes());
         for (NodeSpec node : config.nodes()) {
             require(
@@ -108,6 +112,16 @@ public final class Placer {
         }
         placer.resize(replicas);
         return new Membership.Change(placer.joining, placer.draining, List.of(), 0, 0, null);
+    }
+
+    /** The nodes that a new built-in source still lacks. */
+    public static List<NodeSpec> forSource(String source, ClusterConfig config) {
+        Blueprint layout = layoutOf(config);
+        int replicas = config.sources().isEmpty() ? Math.max(LEAST_REPLICAS, layout.replicas()) : layout.replicas();
+        Placer placer = new Placer(layout, config.nodes());
+        placer.addVoters(number -> NodeSpec.sourceVoter(source, number, NOWHERE, 1));
+        IntStream.rangeClosed(1, replicas).forEach(number -> placer.addIfNew(NodeSpec.replica(source, number, NOWHERE, 1)));
+        return placer.joining;
     }
 
     /** The layout that drains none of the cluster's nodes. Its machines are the file's, or else those of its nodes. */
@@ -136,8 +150,7 @@ public final class Placer {
         resizeStore();
         boolean asTheyAre = replicas == Replicas.AS_THEY_ARE
                 && layout.replicas() == NodeCounts.of(members).replicas();
-        for (String source : layout.sources()) {
-            List<NodeSpec> own = members.stream()
+        for (String source : sourcesWithVoters()) { List<NodeSpec> own = members.stream()
                     .filter(node -> source.equals(node.source()))
                     .toList();
             int wanted = asTheyAre ? NodeCounts.of(own).replicas() : layout.replicas();
@@ -145,6 +158,16 @@ public final class Placer {
         }
         resize(layout.gateways(), number -> NodeSpec.gateway(number, NOWHERE, 1, 0, 0));
         resize(layout.workers(), number -> NodeSpec.worker(number, NOWHERE, 1));
+    }
+
+    private List<String> sourcesWithVoters() {
+        return Stream.concat(members.stream(), joining.stream())
+                .filter(node -> node.role() == Role.SOURCE && !node.draining())
+                .map(NodeSpec::source)
+                .filter(Objects::nonNull)
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     private void resizeStore() {

@@ -1,5 +1,6 @@
 package io.freshet.cli.machines;
 
+import java.util.Set;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.cluster.ClusterFolder;
@@ -92,15 +93,33 @@ public final class Steering implements AutoCloseable {
                         node.joined() > 0 && !node.draining() && !change.drain().contains(node.name()))
                 .map(NodeSpec::name)
                 .toList();
-        if (admin.config().runsInOneFolder() && !cluster.isRunByOthers()) {
-            cluster.with(admin.config()).startStopped(joined);
-        }
+        startIfOurs(joined);
         if (Files.exists(folder.loadedMark())) {
             folder.saveUrl(admin.config());
             Durably.delete(folder.loadedMark());
         }
         awaitReady(joined, Map.of());
         drain(change.drain());
+    }
+
+    /** Returns when a new built-in source's nodes have joined, and answer. They can't be ready before the catalog has the source. */
+    public void addSource(String source) throws IOException {
+        commit(Membership.Change.joining(Placer.forSource(source, refresh())));
+        List<String> own = admin.config().nodes().stream().filter(node -> source.equals(node.source())).map(NodeSpec::name).toList();
+        require(admin.config().isBuiltIn(source), "other nodes have the names that this source's would get");
+        startIfOurs(own);
+        await(() -> {
+            Set<String> answering = admin.reports(own).keySet();
+            return Optional.of(own.stream().filter(name -> !answering.contains(name)).toList())
+                    .filter(silent -> !silent.isEmpty())
+                    .map(silent -> describe(silent) + " to start");
+        });
+    }
+
+    private void startIfOurs(List<String> nodes) throws IOException {
+        if (admin.config().runsInOneFolder() && !cluster.isRunByOthers()) {
+            cluster.with(admin.config()).startStopped(nodes);
+        }
     }
 
     /** Returns when these nodes, and any that were draining already, have left, and no view is moving. */

@@ -1,5 +1,6 @@
 package io.freshet.cli.node;
 
+import io.freshet.connect.api.SourceNodes;
 import io.freshet.connect.api.Connectors;
 import io.freshet.connect.capture.CaptureNode;
 import io.freshet.connect.capture.CaptureProbes;
@@ -56,7 +57,7 @@ public final class NodeMain {
         }
         NodeProcess.start(ClusterConfig.load(clusterFile).checked(), name, folder, env -> {
                     env.onMembership(() -> endIfRemoved(env));
-                    return start(env.self().role() == Role.STORE ? OrderedRestores.obey(env, folder) : env);
+                    return start(env.self().role() == Role.STORE ? OrderedRestores.obey(env, folder) : env, new SourceNodesProcess(clusterFile, folder));
                 })
                 .awaitClose();
     }
@@ -71,9 +72,9 @@ public final class NodeMain {
         }
     }
 
-    static Node start(Env env) {
-        Connectors connectors =
-                new Connectors(new PostgresConnector(env), new KafkaConnector(env), new MysqlConnector(env.config()));
+    static Node start(Env env, SourceNodes builtIn) {
+        Connectors connectors = new Connectors(
+                builtIn, new PostgresConnector(env), new KafkaConnector(env), new MysqlConnector(env.config()));
         return switch (env.self().role()) {
             case CONTROLLER -> ControllerNode.start(env, new CaptureProbes(connectors));
             case STORE -> StoreNode.start(env);

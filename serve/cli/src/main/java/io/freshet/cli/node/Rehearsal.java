@@ -1,5 +1,6 @@
 package io.freshet.cli.node;
 
+import io.freshet.connect.api.SourceNodes;
 import io.freshet.bench.wire.Endpoint;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.cluster.ClusterFolder;
@@ -52,7 +53,7 @@ public final class Rehearsal {
         ClusterConfig config = ClusterConfig.load(folder.configFile());
         System.setProperty(Logging.LEVEL_PROPERTY, "info");
         for (NodeSpec node : config.nodes()) {
-            NodeProcess.start(config, node.name(), folder.nodeFolder(node.name()), NodeMain::start);
+            NodeProcess.start(config, node.name(), folder.nodeFolder(node.name()), env -> NodeMain.start(env, SourceNodes.NONE));
         }
         try (Readiness readiness = new Readiness(config)) {
             CommandException.require(

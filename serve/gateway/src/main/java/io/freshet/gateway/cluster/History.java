@@ -31,9 +31,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param base where the built-in sources' positions start, or 0 if the cluster was never restored
  */
-public record History(long base, List<String> builtInSources, Supplier<Catalog> catalogs) {
+public record History(long base, Supplier<Catalog> catalogs) {
     public static History of(ClusterConfig config, ControllerClient controller) {
-        return new History(config.get(ClusterSetting.HISTORY_BASE), config.sources(), controller::catalog);
+        return new History(config.get(ClusterSetting.HISTORY_BASE), controller::catalog);
     }
 
     /** A view's frontier as clients get it. */
@@ -51,9 +51,14 @@ public record History(long base, List<String> builtInSources, Supplier<Catalog> 
             isRedefined |= ClusterVersion.spoken() >= 7 && wasRedefinedAt(frontier, view.relation(), catalog);
         }
         long distinction = lastDropAt(frontier, catalog) + era + (isRedefined ? 1 : 0);
-        return distinction == 0 && (base == 0 || builtInSources.stream().anyMatch(frontier::has))
+        return distinction == 0 && (base == 0 || frontier.sources().stream().anyMatch(this::isBuiltIn))
                 ? frontier
                 : frontier.join(Frontier.of(Frontier.HISTORY, base + distinction));
+    }
+
+    private boolean isBuiltIn(String source) {
+        Catalog catalog = catalogs.get();
+        return catalog.sources().contains(source) && catalog.followed(source).isEmpty();
     }
 
     private static long lastDropAt(Frontier frontier, Catalog catalog) {
@@ -114,7 +119,7 @@ public record History(long base, List<String> builtInSources, Supplier<Catalog> 
     void checkReachable(Frontier frontier) {
         for (String source : frontier.sources()) {
             long position = frontier.position(source);
-            if (position > 0 && position < base && builtInSources.contains(source)) {
+            if (position > 0 && position < base && isBuiltIn(source)) {
                 throw new SqlException(
                         SqlState.SNAPSHOT_TOO_OLD,
                         "freshet.min_frontier is from before source \"" + source + "\" was restored from a backup");

@@ -1,5 +1,6 @@
 package io.freshet.gateway.session;
 
+import io.freshet.core.ClusterVersion;
 import io.freshet.connect.api.Connectors;
 import io.freshet.connect.api.GivenOptions;
 import io.freshet.connect.api.SourceAdmin;
@@ -44,7 +45,8 @@ final class SourceChanges {
         Supplier<SourceAdmin> servers = () -> connectors.of(source.get()).admin();
         CompletableFuture<?> done = switch (statement.action()) {
             case SourceStatement.Create create -> create(job, bound, create);
-            case SourceStatement.Alter(List<SourceOption.Text> options) ->
+            case SourceStatement.CreateBuiltIn _ -> createBuiltIn(job, bound);
+case SourceStatement.Alter(List<SourceOption.Text> options) ->
                 job.offload(() -> servers.get().alter(source.get(), new GivenOptions(options)))
                         .thenCompose(move -> commit(job, bound, move.outcome())
                                 .thenCompose(after -> tidy(
@@ -117,8 +119,25 @@ final class SourceChanges {
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "a followed source needs three nodes with the role \"capture\", and this cluster has none");
         }
+        if (session.cluster.env().config().isBuiltIn(bound.statement().name())) {
+            throw new SqlException(
+                    SqlState.DUPLICATE_OBJECT, "the nodes of a built-in source of this name have joined the cluster: drain them, or choose another name");
+        }
         return job.offload(
                         () -> servers.create(bound.id(), bound.statement().name(), new GivenOptions(create.options())))
+                .thenCompose(outcome -> commit(job, bound, outcome));
+    }
+
+    /** The nodes come first, so nobody has the source without knowing where it is. */
+    private CompletableFuture<Catalog> createBuiltIn(Job job, Bound.ManageSource bound) {
+        if (ClusterVersion.spoken() < 7) {
+            throw SqlException.unsupported("adding a built-in source before the cluster's version has been raised");
+        }
+        String name = bound.statement().name();
+        return job.offload(() -> {
+                    connectors.builtIn().start(name);
+                    return new SourceAdmin.Outcome(List.of(new CatalogChange.CreateBuiltIn(name)), List.of());
+                })
                 .thenCompose(outcome -> commit(job, bound, outcome));
     }
 

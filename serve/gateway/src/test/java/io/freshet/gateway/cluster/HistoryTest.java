@@ -80,7 +80,7 @@ class HistoryTest {
 
     private static History with(long base, List<String> builtIn, Property known) {
         Catalog catalog = Catalog.empty(builtIn).apply(new CatalogChange.SetProperty(known));
-        return new History(base, builtIn, () -> catalog);
+        return new History(base, () -> catalog);
     }
 
     @Test
