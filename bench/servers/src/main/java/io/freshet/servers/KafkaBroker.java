@@ -83,7 +83,11 @@ public final class KafkaBroker implements AutoCloseable {
     public static KafkaBroker startForLoad() {
         return start(
                 LOADED,
-                List.of("socket.send.buffer.bytes=-1", "socket.receive.buffer.bytes=-1"),
+                List.of(
+                        "socket.send.buffer.bytes=-1",
+                        "socket.receive.buffer.bytes=-1",
+                        "log.retention.check.interval.ms=2000",
+                        "log.initial.task.delay.ms=2000"),
                 1,
                 ReservedPorts.next());
     }

@@ -20,11 +20,11 @@ public sealed interface CatalogChange permits Premise, CatalogChange.Step {
     record CreateSource(SourceDef source) implements Step {}
 
     /** Adds a built-in source, whose nodes have joined the cluster. */
-@Tag(200)
-@Since(7)
-record CreateBuiltIn(String name) implements Step {}
+    @Tag(200)
+    @Since(7)
+    record CreateBuiltIn(String name) implements Step {}
 
-/** Makes this the definition of the source with its id. */
+    /** Makes this the definition of the source with its id. */
     @Tag(2)
     record AlterSource(SourceDef source) implements Step {}
 

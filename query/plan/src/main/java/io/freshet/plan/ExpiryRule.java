@@ -54,7 +54,15 @@ public record ExpiryRule(TableDef table, Property.Expiry expiry, List<Totals> ro
     public long lastExpiredAt(long unixMicros) {
         Expr now = new Expr.Literal(Datum.of(unixMicros + Times.UNIX_EPOCH), SqlType.TIMESTAMP);
         Expr cutoff = new Resolver().operator("-", now, new Expr.Literal(expiry.after(), SqlType.INTERVAL));
-        long last = Evaluator.compile(cutoff).value(Bindings.NONE).word() - 1;
-        return table.columns().get(expiry.column()).type().kind() == TypeKind.DATE ? Times.dayOf(last) : last;
+        return asValue(Evaluator.compile(cutoff).value(Bindings.NONE).word() - 1);
+    }
+
+    /** About how long a row lives, in its column's units. */
+    public long life() {
+        return asValue(Times.UNIX_EPOCH) - lastExpiredAt(0);
+    }
+
+    private long asValue(long timestamp) {
+        return table.columns().get(expiry.column()).type().kind() == TypeKind.DATE ? Times.dayOf(timestamp) : timestamp;
     }
 }

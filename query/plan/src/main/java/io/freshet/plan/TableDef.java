@@ -180,6 +180,11 @@ public record TableDef(
         return declared != null && declared.kind() == Declaration.Kind.RECORDS;
     }
 
+    /** Whether it has a row for each record of a stream. Those are stored in bundles. */
+    public boolean isAppended() {
+        return readsRecords() && primaryKey.isEmpty();
+    }
+
     /** Whether no row is ever taken back, for as long as this stays its definition. */
     public boolean onlyGrows() {
         return isDeclared() && !mayExpire() && primaryKey.isEmpty();

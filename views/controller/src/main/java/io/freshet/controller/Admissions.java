@@ -125,7 +125,7 @@ final class Admissions {
         Membership next;
         try {
             next = current.apply(request.call().change());
-requireFreeNames(next);
+            requireFreeNames(next);
             SpokenVersion.require(next.spokenVersion(), env.current().version().own());
         } catch (IllegalArgumentException | VersionException e) {
             request.reply()
@@ -146,7 +146,9 @@ requireFreeNames(next);
     private void requireFreeNames(Membership next) {
         for (NodeSpec node : next.nodes()) {
             String source = node.source();
-            if (source != null && !env.config().isBuiltIn(source) && state.catalog().schemaNamed(source).isPresent()) {
+            if (source != null
+                    && !env.config().isBuiltIn(source)
+                    && state.catalog().schemaNamed(source).isPresent()) {
                 throw new IllegalArgumentException("a source or schema has the name " + source + " already");
             }
         }

@@ -119,9 +119,7 @@ final class Leadership {
         this.state = state;
         this.followedProbes = source -> followed.connect(env, source);
         for (String name : state.catalog().sources()) {
-            probes.put(
-                    name,
-                    probeOf(name));
+            probes.put(name, probeOf(name));
         }
         int standbys = Math.toIntExact(env.config().get(ClusterSetting.STANDBYS));
         clock = new MomentClock(clocks, tick, state.moments(), state::isTimeRead);

@@ -14,6 +14,7 @@ import java.nio.ByteOrder;
  * 1 to 9    a word, in the fewest (0 to 8) little-endian two's-complement bytes
  * 10        bytes, after a 4-byte length (240 or more)
  * 11        an error, after a 4-byte length
+ * 12        no value, but a whole bundle of rows that a source stores as one, after a 4-byte length
  * 16 to 255 0 to 239 bytes
  * </pre>
  *
@@ -28,6 +29,9 @@ public final class RowFormat {
     public static final byte BYTES = 2;
     /** The tag of a failed computation, whose bytes are {@link io.freshet.core.SqlError#toBytes}. */
     public static final byte ERROR = 3;
+
+    /** The header of a bundle. No row starts with it. */
+    public static final byte BUNDLE_HEADER = 12;
 
     /** The room that writing a word, or the header of any value, may touch. */
     public static final int SLACK = 1 + Long.BYTES;

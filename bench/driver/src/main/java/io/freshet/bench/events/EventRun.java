@@ -23,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 import org.apache.kafka.clients.admin.Admin;
@@ -37,8 +38,23 @@ public final class EventRun {
     private static final Duration PATIENCE = Duration.ofMinutes(5);
     private static final int STRETCHES = 15;
 
+    /** The topic would otherwise take five times the disk of a copy of the table. */
+    private static final Map<String, String> SHORT_RETENTION =
+            Map.of("retention.ms", "40000", "segment.ms", "5000", "file.delete.delay.ms", "0");
+
+    /** How long an event may outstay its life. */
+    private static final int LATE_SECONDS = 3;
+
+    /** With a life of 0, no event expires. */
     public record Plan(
-            String brokers, long seed, int trucks, int rate, int warmUpSeconds, int seconds, boolean isProfiled) {}
+            String brokers,
+            long seed,
+            int trucks,
+            int rate,
+            int warmUpSeconds,
+            int seconds,
+            int lifeSeconds,
+            boolean isProfiled) {}
 
     /**
      * A run whose answers were all right.
@@ -58,7 +74,7 @@ public final class EventRun {
             List<Long> worstMillis,
             Map<String, Percentiles> stages,
             Map<String, Double> cores,
-            Map<String, Long> peakMemoryMb,
+
             String profile) {}
 
     private final Cluster cluster;
@@ -86,7 +102,8 @@ public final class EventRun {
                 Connection forLatest = connect();
                 Connection forCounts = connect();
                 Statement sql = control.createStatement()) {
-            admin.createTopics(List.of(new NewTopic(topic, Optional.of(Pings.FLEETS), Optional.empty())))
+            admin.createTopics(List.of(
+                            new NewTopic(topic, Optional.of(Pings.FLEETS), Optional.empty()).configs(SHORT_RETENTION)))
                     .all()
                     .toCompletionStage()
                     .toCompletableFuture()
@@ -113,13 +130,23 @@ public final class EventRun {
     private void define(Statement sql) throws SQLException {
         sql.execute(
                 "CREATE SOURCE gps FROM KAFKA (brokers '" + plan.brokers.replace("'", "''") + "', sslmode 'disable')");
-        sql.execute(String.join(";", Pings.TABLE.formatted(topic), Pings.LATEST, Pings.COUNTS));
+        sql.execute(String.join(
+                ";",
+                Pings.TABLE.formatted(
+                        topic,
+                        plan.lifeSeconds == 0 ? "" : ", expire_by = at, expire_after = '" + plan.lifeSeconds + " s'"),
+                Pings.LATEST,
+                plan.lifeSeconds == 0 ? Pings.COUNTS : Pings.COUNTS_WITH_EXPIRY));
         sql.execute("TABLE latest; TABLE counts");
     }
 
     private Result measure(Statement sql, Connection forLatest, Connection forCounts) throws SQLException {
-        Pings pings =
-                new Pings(plan.seed, plan.trucks, plan.rate, 1000 * (System.currentTimeMillis() + LEAD.toMillis()));
+        Pings pings = new Pings(
+                plan.seed,
+                plan.trucks,
+                plan.rate,
+                1000 * (System.currentTimeMillis() + LEAD.toMillis()),
+                plan.lifeSeconds);
         Senders senders = new Senders(settings, topic, pings, eachFleet);
         long from = senders.dueNanos(0, 0) + plan.warmUpSeconds * Clock.SECOND;
         Watcher.Latest latest = new Watcher.Latest(pings, WATCHED_ONE_IN);
@@ -154,6 +181,7 @@ public final class EventRun {
         progress.finish();
 
         senders.awaitAll();
+        checkExpiry(sql, pings);
         checkAllTrucks(sql, pings);
         require(watching);
         return new Result(
@@ -165,7 +193,6 @@ public final class EventRun {
                 latest.worstBy(Math.ceilDiv(plan.seconds, STRETCHES)),
                 stages,
                 cost.cpuSecondsPer(seconds),
-                cost.peakMemoryMb(),
                 profile.text());
     }
 
@@ -199,6 +226,28 @@ public final class EventRun {
                             ? String.valueOf(watching.exceptionNow().getMessage())
                             : "a subscription ended");
         }
+    }
+
+    /** The counts have shown that the rollup and the table have each event once. */
+    private void checkExpiry(Statement sql, Pings pings) throws SQLException {
+        if (plan.lifeSeconds == 0) {
+            return;
+        }
+        long least = eventsOlderThan(plan.lifeSeconds + LATE_SECONDS, pings);
+        try (ResultSet row = sql.executeQuery("SELECT coalesce(sum(count), 0) FROM gps.past")) {
+            long expired = row.next() ? row.getLong(1) : -1;
+            long most = eventsOlderThan(plan.lifeSeconds, pings);
+            if (expired < least || expired > most) {
+                throw new BenchException(expired + " events have expired, and not between " + least + " and " + most);
+            }
+        }
+    }
+
+    private long eventsOlderThan(int seconds, Pings pings) {
+        long micros = 1000 * (System.currentTimeMillis() - 1000L * seconds);
+        return IntStream.range(0, Pings.FLEETS)
+                .mapToLong(fleet -> Math.min(eachFleet, pings.countBefore(fleet, micros)))
+                .sum();
     }
 
     private void checkAllTrucks(Statement sql, Pings pings) throws SQLException {

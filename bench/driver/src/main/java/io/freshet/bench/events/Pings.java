@@ -11,19 +11,28 @@ import java.time.ZoneOffset;
  * says how far it has read, and so what else it must show.
  *
  * @param startMicros the time of the first event. The others follow evenly, from each fleet in turn.
+ * @param lifeSeconds how long an event is kept, or 0 for ever
  */
-record Pings(long seed, int trucks, int rate, long startMicros) {
+record Pings(long seed, int trucks, int rate, long startMicros, int lifeSeconds) {
     static final int FLEETS = 16;
     static final int BYTES = 200;
     static final long WINDOW_MICROS = 10_000_000;
 
     static final String TABLE =
-            "CREATE TABLE gps.pings (truck int, at timestamptz, lat float8, lon float8) WITH (topic = '%s')";
+            "CREATE TABLE gps.pings (truck int, at timestamptz, lat float8, lon float8) WITH (topic = '%s'%s)";
     static final String LATEST =
             "CREATE MATERIALIZED VIEW latest AS SELECT DISTINCT ON (truck) truck, at, lat, lon FROM gps.pings ORDER BY truck, at DESC";
     static final String COUNTS = """
             CREATE MATERIALIZED VIEW counts AS
             SELECT truck % 16 AS fleet, date_bin('10 s', at, timestamptz '1970-01-01 UTC') AS since, count(*) FROM gps.pings GROUP BY 1, 2""";
+
+    /** With these in its place, the counts are the same although the events expire. */
+    static final String COUNTS_WITH_EXPIRY = """
+            CREATE TABLE gps.past ON EXPIRY AS
+            SELECT truck % 16 AS fleet, date_bin('10 s', at, timestamptz '1970-01-01 UTC') AS since, count(*) FROM gps.pings GROUP BY 1, 2;
+            CREATE MATERIALIZED VIEW counts AS SELECT fleet, since, sum(count) FROM
+            (TABLE gps.past UNION ALL SELECT truck % 16, date_bin('10 s', at, timestamptz '1970-01-01 UTC'), 1 FROM gps.pings) every_ping GROUP BY 1, 2
+            """;
 
     private static final long MICROS = 1_000_000;
     private static final byte[] TEMPLATE =
@@ -59,6 +68,10 @@ record Pings(long seed, int trucks, int rate, long startMicros) {
     /** How many of a fleet's events are before this time. That is the offset of the one that has it. */
     long countBefore(int fleet, long micros) {
         return Math.max(0, Math.ceilDiv(Math.ceilDiv((micros - startMicros) * rate, MICROS) - fleet, FLEETS));
+    }
+
+    boolean mayHaveExpired(int fleet, long offset) {
+        return lifeSeconds > 0 && micros(fleet, offset) < 1000 * System.currentTimeMillis() - lifeSeconds * MICROS;
     }
 
     double lat(int fleet, long offset) {

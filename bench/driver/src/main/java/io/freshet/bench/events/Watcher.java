@@ -203,12 +203,19 @@ abstract class Watcher {
                     }
                 }
             }
-            touched.forEach(truck -> require(shown[truck] == expected[truck], "latest", truck));
+            touched.forEach(truck -> require(shown[truck] == expected[truck] || isGone(truck), "latest", truck));
             touched.clear();
         }
 
         private void check(int truck, long[] counts) {
-            require(shown[truck] >= expected[truck] && shown[truck] <= counts[truck % Pings.FLEETS], "latest", truck);
+            require(
+                    (shown[truck] >= expected[truck] || isGone(truck)) && shown[truck] <= counts[truck % Pings.FLEETS],
+                    "latest",
+                    truck);
+        }
+
+        private boolean isGone(int truck) {
+            return shown[truck] == 0 && pings.mayHaveExpired(truck % Pings.FLEETS, expected[truck] - 1);
         }
     }
 }

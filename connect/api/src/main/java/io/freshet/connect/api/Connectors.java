@@ -26,10 +26,10 @@ public final class Connectors {
     }
 
     public SourceNodes builtIn() {
-return builtIn;
-}
+        return builtIn;
+    }
 
-/** A catalog has no source that some node can't follow. */
+    /** A catalog has no source that some node can't follow. */
     public Connector of(SourceDef source) {
         return Check.notNull(byKind.get(source.kind()), "the source's connector");
     }

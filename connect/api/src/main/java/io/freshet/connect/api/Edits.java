@@ -7,6 +7,7 @@ import io.freshet.core.row.RowFormat;
 import io.freshet.core.row.RowReader;
 import io.freshet.core.storage.Slice;
 import io.freshet.plan.TableDef;
+import io.freshet.source.log.Bundles;
 import io.freshet.source.log.Changes;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -47,6 +48,13 @@ public final class Edits {
 
     public static void delete(RowBuilder out, long tableId, Slice key) {
         Changes.append(out, tableId, key, key, null);
+    }
+
+    /** The same edits, with the rows that they insert in an {@linkplain TableDef#isAppended append table} stored many under one key. */
+    public static RowBuilder bundled(RowBuilder edits, long tableId) {
+        RowBuilder bundled = new RowBuilder(edits.length());
+        Bundles.pack(new Changes(edits.data(), 0, edits.length()), tableId, bundled);
+        return bundled;
     }
 
     /** For a stream that doesn't know whether the key has a row: gives it this one, or with null none. The table must have a key. */

@@ -2,7 +2,6 @@ package io.freshet.connect.api;
 
 import io.freshet.core.SqlException;
 
-
 /** Gives a new built-in source its nodes. */
 @FunctionalInterface
 public interface SourceNodes {

@@ -1,6 +1,7 @@
 package io.freshet.kafka.feed;
 
 import io.freshet.connect.api.Confidential;
+import io.freshet.connect.api.Edits;
 import io.freshet.connect.api.Stall;
 import io.freshet.core.Check;
 import io.freshet.core.row.RowBuilder;
@@ -343,6 +344,9 @@ final class TableStream implements AutoCloseable {
                 }
                 portion.bad += outcome == RecordDecoder.Outcome.BAD ? 1 : 0;
             }
+        }
+        if (spec.table().isAppended()) {
+            portion.edits = Edits.bundled(portion.edits, spec.table().id());
         }
     }
 

@@ -44,7 +44,7 @@ public final class Expirer {
         for (ExpiryRule rule : order.rules()) {
             TableExpiry known = before.remove(rule.table().id());
             if (known != null && !known.rule().equals(rule)) {
-                known.close(known.rule().expiry().column() != rule.expiry().column());
+                known.close(!known.ranksAs(rule));
                 known = null;
             }
             TableExpiry table = known == null ? new TableExpiry(rule, database, housekeeper, metrics) : known;

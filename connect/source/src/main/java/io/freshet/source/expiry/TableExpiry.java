@@ -6,6 +6,7 @@ import io.freshet.core.row.Vector;
 import io.freshet.core.storage.Slice;
 import io.freshet.plan.ExpiryRule;
 import io.freshet.plan.Padding;
+import io.freshet.source.log.Bundles;
 import io.freshet.source.log.Changes;
 import io.freshet.source.state.Database;
 import io.freshet.source.state.Housekeeper;
@@ -20,7 +21,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +33,12 @@ final class TableExpiry {
 
     private static final int KEYS_AT_ONCE = 16;
 
+    /** A bundle is written again to drop some of its rows. So its first may wait this part of their life for its last. */
+    private static final int LIFE_PER_SLACK = 32;
+
+    /** A pass goes back to the rows that can't go only as often as makes this many for each order. */
+    private static final int STUCK_ROWS_PER_ORDER = 1000;
+
     private final ExpiryRule rule;
     private final Database database;
     private final Housekeeper housekeeper;
@@ -43,6 +49,9 @@ final class TableExpiry {
     private final Meter stuckGauge;
     private RangeTree.@Nullable Spot next;
     private long lastExpired;
+    private RangeTree.Spot passed = RangeTree.Spot.FIRST;
+    private boolean isWholePass;
+    private long ordersSinceWholePass;
     private long stuckInPass;
     private volatile long stuck;
 
@@ -51,7 +60,7 @@ final class TableExpiry {
         this.database = database;
         this.housekeeper = housekeeper;
         this.metrics = metrics;
-        this.ranks = new Ranks(rule.table(), rule.expiry().column());
+        this.ranks = new Ranks(rule.table(), rule.expiry().column(), slackOf(rule));
         this.foldings = rule.rollups().stream().map(Folding::new).toList();
         this.expired = Counter.builder("freshet.expired.rows")
                 .description("Rows that this leader has let expire")
@@ -69,6 +78,16 @@ final class TableExpiry {
 
     void advanceTo(long unixMicros) {
         lastExpired = rule.lastExpiredAt(unixMicros);
+        ordersSinceWholePass++;
+    }
+
+    /** Whether its index suits another rule of the table's. */
+    boolean ranksAs(ExpiryRule other) {
+        return other.expiry().column() == ranks.column() && slackOf(other) == slackOf(rule);
+    }
+
+    private static long slackOf(ExpiryRule rule) {
+        return rule.table().isAppended() ? rule.life() / LIFE_PER_SLACK : 0;
     }
 
     boolean hasRows() {
@@ -83,17 +102,19 @@ final class TableExpiry {
 
     Expirer.@Nullable Step next(int mostRows) {
         Table table = database.table(rule.table().id());
-        RangeTree.Cursor cursor = indexOf(table)
-                .tree()
-                .cursor(Objects.requireNonNullElse(next, RangeTree.Spot.FIRST), lastExpired, false);
+        if (next == null) {
+            isWholePass = stuck <= ordersSinceWholePass * STUCK_ROWS_PER_ORDER;
+            next = isWholePass ? RangeTree.Spot.FIRST : passed;
+        }
+        RangeTree.Cursor cursor = indexOf(table).tree().cursor(next, lastExpired, false);
         List<Slice> keys = new ArrayList<>();
         List<Slice> rows = new ArrayList<>();
         for (long room = (long) mostRows * BYTES_PER_ROW; room > 0 && cursor.next() != null; ) {
             for (Slice key : cursor.take(KEYS_AT_ONCE)) {
                 // The index has yet to see what a big transaction has just done.
                 Slice row = table.get(key);
-                room -= Math.max(BYTES_PER_ROW, row == null ? 0 : row.length());
-                if (row != null && ranks.ofRow(row).orElse(Long.MAX_VALUE) <= lastExpired) {
+                room -= row == null ? BYTES_PER_ROW : Math.max(BYTES_PER_ROW * Bundles.count(row), row.length());
+                if (row != null && isDue(row)) {
                     keys.add(key);
                     rows.add(row);
                 }
@@ -102,10 +123,16 @@ final class TableExpiry {
         next = cursor.next();
         Expirer.Step step = rows.isEmpty() ? null : stepFor(keys, rows);
         if (next == null) {
-            stuck = stuckInPass;
+            passed = RangeTree.Spot.firstOf(lastExpired + 1);
+            stuck = stuckInPass + (isWholePass ? 0 : stuck);
             stuckInPass = 0;
+            ordersSinceWholePass = isWholePass ? 0 : ordersSinceWholePass;
         }
         return step;
+    }
+
+    private boolean isDue(Slice stored) {
+        return ranks.ofRow(stored).orElse(Long.MAX_VALUE) <= lastExpired;
     }
 
     void close(boolean dropsIndex) {
@@ -128,14 +155,26 @@ final class TableExpiry {
         return index;
     }
 
-    private Expirer.@Nullable Step stepFor(List<Slice> keys, List<Slice> rows) {
+    private Expirer.@Nullable Step stepFor(List<Slice> keys, List<Slice> stored) {
+        List<List<Slice>> unpacked = stored.stream().map(Bundles::rowsOf).toList();
+        List<Slice> due =
+                unpacked.stream().flatMap(List::stream).filter(this::isDue).toList();
         RowBuilder changes = new RowBuilder();
-        BitSet staying = fold(rows, changes);
-        for (int row = staying.nextClearBit(0); row < rows.size(); row = staying.nextClearBit(row + 1)) {
-            Changes.append(changes, rule.table().id(), keys.get(row), rows.get(row), null);
+        BitSet failed = fold(due, changes);
+        int seen = 0;
+        for (int i = 0; i < keys.size(); i++) {
+            List<Slice> staying = new ArrayList<>(0);
+            for (Slice row : unpacked.get(i)) {
+                if (!isDue(row) || failed.get(seen++)) {
+                    staying.add(row);
+                }
+            }
+            if (staying.size() < unpacked.get(i).size()) {
+                Changes.append(changes, rule.table().id(), keys.get(i), stored.get(i), Bundles.of(staying));
+            }
         }
-        stuckInPass += staying.cardinality();
-        int count = rows.size() - staying.cardinality();
+        stuckInPass += failed.cardinality();
+        int count = due.size() - failed.cardinality();
         return count == 0 ? null : new Expirer.Step(rule, changes.toBytes(), () -> expired.increment(count));
     }
 

@@ -1,5 +1,6 @@
 package io.freshet.source.log;
 
+import io.freshet.core.Check;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowReader;
@@ -66,7 +67,7 @@ public final class Projector {
     }
 
     public void addRow(int table, Slice key, Slice row) {
-        gather(table, sliceOf(key), 1, project(table, row, newColumns));
+        addAll(table, sliceOf(key), 1, row);
     }
 
     /** Adds a row that has only the selected columns. */
@@ -121,17 +122,44 @@ public final class Projector {
     }
 
     private void addChange(int table, int slice, @Nullable Slice oldRow, @Nullable Slice newRow) {
-        RowBuilder before = oldRow == null ? null : project(table, oldRow, oldColumns);
-        RowBuilder after = newRow == null ? null : project(table, newRow, newColumns);
-        if (before != null && after != null && Slice.of(before).equals(Slice.of(after))) {
+        if (oldRow == null || newRow == null) {
+            addAll(table, slice, oldRow == null ? 1 : -1, oldRow == null ? newRow : oldRow);
             return;
         }
-        if (before != null) {
-            gather(table, slice, -1, before);
+        if (Bundles.isOne(oldRow) || Bundles.isOne(newRow)) {
+            addDifference(table, slice, Bundles.rowsOf(oldRow), Bundles.rowsOf(newRow));
+            return;
         }
-        if (after != null) {
+        RowBuilder before = project(table, oldRow, oldColumns);
+        RowBuilder after = project(table, newRow, newColumns);
+        if (!Slice.of(before).equals(Slice.of(after))) {
+            gather(table, slice, -1, before);
             gather(table, slice, 1, after);
         }
+    }
+
+    private void addAll(int table, int slice, int count, @Nullable Slice stored) {
+        if (stored != null && Bundles.isOne(stored)) {
+            Bundles.forEach(
+                    stored,
+                    (data, offset, length) ->
+                            gather(table, slice, count, project(table, new Slice(data, offset, length), newColumns)));
+        } else if (stored != null) {
+            gather(table, slice, count, project(table, stored, newColumns));
+        }
+    }
+
+    /** The rows that a bundle keeps stay in their order. */
+    private void addDifference(int table, int slice, List<Slice> before, List<Slice> after) {
+        int kept = 0;
+        for (Slice row : before) {
+            if (kept < after.size() && row.equals(after.get(kept))) {
+                kept++;
+            } else {
+                addAll(table, slice, -1, row);
+            }
+        }
+        Check.that(kept == after.size(), "a bundle has gained %d rows", after.size() - kept);
     }
 
     private void gather(int table, int slice, int count, RowBuilder row) {

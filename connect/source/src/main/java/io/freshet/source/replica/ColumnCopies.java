@@ -1,5 +1,6 @@
 package io.freshet.source.replica;
 
+import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Pool;
 import io.freshet.source.state.Database;
@@ -43,6 +44,7 @@ final class ColumnCopies {
         Kept known = kept.get(rows);
         if (known == null
                 && (rows.byteSize() > rows.size() * MOST_ROW_BYTES
+                        || mayHaveBundles(table)
                         || !isCurrent(table, rows)
                         || !hasRoomFor(rows.byteSize()))) {
             return null;
@@ -50,6 +52,13 @@ final class ColumnCopies {
         ColumnCopy copy = known == null ? new ColumnCopy(rows, env.disk()) : known.copy;
         kept.put(rows, new Kept(table, copy, env.nanoTime()));
         return copy;
+    }
+
+    /** Their rows lie together already. */
+    private boolean mayHaveBundles(long table) {
+        Table now = database.get().find(table);
+        TableDef definition = now == null ? null : now.definition();
+        return definition != null && definition.isAppended();
     }
 
     private boolean isCurrent(long table, Spilled rows) {

@@ -5,6 +5,7 @@ import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.storage.Slice;
 import io.freshet.source.Selection;
+import io.freshet.source.log.Bundles;
 import io.freshet.source.log.Changes;
 import io.freshet.source.log.CommittedEntry;
 import io.freshet.source.log.LogEntry;
@@ -96,7 +97,7 @@ final class EntryFilter {
     }
 
     private static @Nullable Slice blank(@Nullable Slice row, BitSet read, RowBuilder scratch) {
-        if (row == null || row.length() <= LONG_ROW_BYTES) {
+        if (row == null || row.length() <= LONG_ROW_BYTES || Bundles.isOne(row)) {
             return row;
         }
         scratch.clear();

@@ -8,13 +8,16 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.value.ValueOrder;
 import io.freshet.plan.Padding;
 import io.freshet.plan.TableDef;
+import io.freshet.source.log.Bundles;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.OptionalLong;
 
 /** Gives a column's values numbers that never fall where the values rise. Whole numbers and times are their own ranks. */
 public final class Ranks {
     private final int column;
+    private final long slack;
     private final boolean isWord;
     private final ValueOrder order;
     private final Padding padding;
@@ -22,6 +25,12 @@ public final class Ranks {
     private final ByteArrayList sortKey = new ByteArrayList();
 
     public Ranks(TableDef table, int column) {
+        this(table, column, 0);
+    }
+
+    /** A bundle has the greatest rank of its rows, but at most the slack above their least. */
+    public Ranks(TableDef table, int column, long slack) {
+        this.slack = slack;
         SqlType type = table.columns().get(column).type();
         this.column = column;
         this.isWord = type.kind().isPlainWord();
@@ -35,12 +44,26 @@ public final class Ranks {
 
     /** That of a stored row's value, or none for NULL or an error. */
     public OptionalLong ofRow(Slice stored) {
+        if (Bundles.isOne(stored)) {
+            return ofBundle(stored);
+        }
         Slice row = padding.apply(stored, padded);
         return at(row.data(), RowFormat.skip(row.data(), row.offset(), column));
     }
 
     public OptionalLong ofValue(Datum value) {
         return at(Datum.toRow(List.of(value)), 0);
+    }
+
+    private OptionalLong ofBundle(Slice bundle) {
+        LongSummaryStatistics all = new LongSummaryStatistics();
+        Bundles.forEach(
+                bundle,
+                (data, offset, _) ->
+                        at(data, RowFormat.skip(data, offset, column)).ifPresent(all));
+        return all.getCount() == 0
+                ? OptionalLong.empty()
+                : OptionalLong.of(Math.min(all.getMax(), Math.min(all.getMin(), Long.MAX_VALUE - slack) + slack));
     }
 
     private OptionalLong at(byte[] row, int at) {

@@ -6,6 +6,7 @@ import io.freshet.core.storage.RowMap;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
 import io.freshet.plan.TableDef;
+import io.freshet.source.log.Bundles;
 import io.freshet.source.log.LogEntry;
 import io.freshet.storage.MapOwner;
 import io.freshet.storage.Spilled;
@@ -151,7 +152,7 @@ public final class Table implements MapOwner {
         if (!base.hasSpilled() || changes++ % CHECKED_CHANGES == 0) {
             Check.that(Objects.equals(get(key), oldRow), "a change does not start from the stored row in %s", this);
         }
-        rowCount += (newRow == null ? 0 : 1) - (oldRow == null ? 0 : 1);
+        rowCount += Bundles.count(newRow) - Bundles.count(oldRow);
         boolean wasInALayer = false;
         for (RowMap layer : unmerged) {
             wasInALayer |= layer.remove(key);

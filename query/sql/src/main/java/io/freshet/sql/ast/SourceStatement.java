@@ -11,9 +11,9 @@ public record SourceStatement(String name, Action action) implements Statement.U
     public record Create(boolean ifNotExists, String kind, List<SourceOption.Text> options) implements Action {}
 
     /** CREATE SOURCE without FROM. */
-public record CreateBuiltIn(boolean ifNotExists) implements Action {}
+    public record CreateBuiltIn(boolean ifNotExists) implements Action {}
 
-/** {@code ALTER SOURCE ... SET}. */
+    /** {@code ALTER SOURCE ... SET}. */
     public record Alter(List<SourceOption.Text> options) implements Action {}
 
     /**
@@ -39,7 +39,10 @@ public record CreateBuiltIn(boolean ifNotExists) implements Action {}
     public record Drop(boolean ifExists, boolean cascade) implements Action {}
 
     public String tag() {
-        return (action instanceof Create || action instanceof CreateBuiltIn ? "CREATE" : action instanceof Drop ? "DROP" : "ALTER") + " SOURCE";
+        return (action instanceof Create || action instanceof CreateBuiltIn
+                        ? "CREATE"
+                        : action instanceof Drop ? "DROP" : "ALTER")
+                + " SOURCE";
     }
 
     @Override

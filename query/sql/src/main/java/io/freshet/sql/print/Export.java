@@ -92,7 +92,8 @@ public final class Export {
         export.useZone(null);
         export.writeRoles();
         catalog.sources().stream()
-                .filter(source -> catalog.followed(source).isEmpty() && !catalog.tablesOf(source).isEmpty())
+                .filter(source -> catalog.followed(source).isEmpty()
+                        && !catalog.tablesOf(source).isEmpty())
                 .forEach(source -> export.add("CREATE SOURCE IF NOT EXISTS " + Identifiers.quote(source)));
         catalog.followed().forEach(export::write);
         catalog.schemas().stream()

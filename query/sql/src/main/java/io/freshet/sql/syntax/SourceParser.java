@@ -24,8 +24,8 @@ final class SourceParser {
             boolean ifNotExists = in.accept("if", "not", "exists");
             String name = in.name();
             if (!in.accept("from")) {
-return new SourceStatement(name, new SourceStatement.CreateBuiltIn(ifNotExists));
-}
+                return new SourceStatement(name, new SourceStatement.CreateBuiltIn(ifNotExists));
+            }
             return new SourceStatement(name, new SourceStatement.Create(ifNotExists, in.label(), options()));
         }
         if (in.accept("drop", "source")) {

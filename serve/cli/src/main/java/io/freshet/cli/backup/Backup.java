@@ -131,7 +131,9 @@ public final class Backup {
     private static ClusterConfig withSourcesOf(Manifest manifest, ClusterConfig config) {
         Frontier moment = manifest.frontier();
         require(config.sources().containsAll(moment.sources()), "a source has just been added: take the backup again");
-        return config.withNodes(config.nodes().stream().filter(node -> node.source() == null || moment.has(node.source())).toList());
+        return config.withNodes(config.nodes().stream()
+                .filter(node -> node.source() == null || moment.has(node.source()))
+                .toList());
     }
 
     /** A moment of every built-in source, and the catalog as it was then. */

@@ -6,6 +6,7 @@ import io.freshet.bench.events.EventRun;
 import io.freshet.bench.measure.Cost;
 import io.freshet.cli.cluster.BenchCluster;
 import io.freshet.cli.cluster.Layout;
+import io.freshet.cli.cluster.Levels;
 import io.freshet.cli.cluster.Ports;
 import io.freshet.cli.cluster.TemporaryCluster;
 import io.freshet.runtime.roll.Footprint;
@@ -13,6 +14,7 @@ import io.freshet.servers.KafkaBroker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -27,9 +29,10 @@ import picocli.CommandLine.Option;
         name = "bench-events",
         description = {
             "Send JSON events of 200 bytes to Kafka, and time and check a latest-position view and a windowed count of them.",
-            "It runs on a cluster of its own. The default size takes about 32 cores and 100 GB of disk."
+            "It runs on a cluster of its own. The default size takes about 32 cores and 50 GB of disk."
         })
 final class EventsCommand extends BaseCommand {
+    private static final int SAMPLES = 12;
     private static final int MAX_RATE = 1_000_000;
     private static final int MAX_SECONDS = 7200;
     private static final int MIN_TRUCKS = 16;
@@ -57,6 +60,12 @@ final class EventsCommand extends BaseCommand {
     private int warmUp = 20;
 
     @Option(
+            names = "--expire-after",
+            paramLabel = "N",
+            description = "Let events expire after so many seconds, into a rollup. By default they stay.")
+    private int lifeSeconds;
+
+    @Option(
             names = "--brokers",
             paramLabel = "HOST:PORT",
             description =
@@ -78,6 +87,7 @@ final class EventsCommand extends BaseCommand {
         require(
                 seconds >= 1 && warmUp >= 0 && (long) seconds + warmUp <= MAX_SECONDS,
                 "--seconds and --warm-up must come to at most " + MAX_SECONDS + ", and can't be negative");
+        require(lifeSeconds >= 0, "--expire-after can't be negative");
         require(
                 brokers != null || System.getenv(KafkaBroker.CLASS_PATH) != null,
                 "a release has no broker of its own: give --brokers");
@@ -85,6 +95,8 @@ final class EventsCommand extends BaseCommand {
         try (TemporaryCluster temporary = new TemporaryCluster(
                         options.newConfig(options.port == null ? Ports.anywhereFree(layout) : layout), dir);
                 BenchCluster cluster = new BenchCluster(temporary.cluster());
+                Levels levels =
+                        new Levels(temporary.cluster(), Duration.ofSeconds(Math.ceilDiv(seconds + warmUp, SAMPLES)));
                 KafkaBroker own = brokers == null ? KafkaBroker.startForLoad() : null) {
             LumenCommand.start(temporary.cluster(), err());
             EventRun.Plan plan = new EventRun.Plan(
@@ -94,14 +106,17 @@ final class EventsCommand extends BaseCommand {
                     rate,
                     warmUp,
                     seconds,
+                    lifeSeconds,
                     isProfiled);
-            print(new EventRun(
-                            cluster,
-                            plan,
-                            () -> Stream.concat(cluster.uses().stream(), useOf(own))
-                                    .toList(),
-                            err())
-                    .run());
+            print(
+                    new EventRun(
+                                    cluster,
+                                    plan,
+                                    () -> Stream.concat(cluster.uses().stream(), useOf(own))
+                                            .toList(),
+                                    err())
+                            .run(),
+                    levels);
         }
     }
 
@@ -111,10 +126,11 @@ final class EventsCommand extends BaseCommand {
                 .map(used -> new Cost.Use("broker", "broker", used.cpuMillis(), used.residentBytes()));
     }
 
-    private void print(EventRun.Result result) {
+    private void print(EventRun.Result result, Levels levels) {
         out().print(result.profile());
+        levels.lines().forEach(out()::println);
         out().println("Cores: " + result.cores());
-        out().println("Memory at the start or the end, MB: " + result.peakMemoryMb());
+
         result.stages().forEach((stage, millis) -> out().println("Stage " + stage + ", ms: " + millis));
         out().println("From an event's time to its acknowledgement, ms: " + result.acknowledgement());
         out().println("From there to the windowed count, ms: " + result.counts());

@@ -46,7 +46,7 @@ public final class RootCommand {
             AgentCommand.class,
             ApplyCommand.class,
             DrainCommand.class,
-SourceNodesCommand.class,
+            SourceNodesCommand.class,
             RestartCommand.class,
             VersionsCommand.class,
             NodeCommand.class,

@@ -1,17 +1,20 @@
 package io.freshet.cli.command;
 
-import java.io.IOException;
-import java.util.List;
-import java.util.Optional;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Parameters;
 import io.freshet.cli.cluster.Layout;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.machines.Steering;
 import io.freshet.cli.node.NodeMain;
 import io.freshet.cli.node.SourceNodesProcess;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
 
-@Command(name = SourceNodesProcess.COMMAND, hidden = true, description = "Start the nodes of a new built-in source. CREATE SOURCE runs this.")
+@Command(
+        name = SourceNodesProcess.COMMAND,
+        hidden = true,
+        description = "Start the nodes of a new built-in source. CREATE SOURCE runs this.")
 final class SourceNodesCommand extends ClusterCommand {
     @Parameters(paramLabel = "NAME")
     private String source = "";

@@ -69,7 +69,8 @@ final class UpCommand extends ClusterCommand {
 
     /** The command that made a cluster goes on starting it after a CREATE SOURCE. */
     private boolean isAsFounded(ClusterConfig config) {
-        return sources != null && Layout.named(sources).stream().sorted().toList().equals(config.foundingSources());
+        return sources != null
+                && Layout.named(sources).stream().sorted().toList().equals(config.foundingSources());
     }
 
     private LocalCluster existing() throws IOException {

@@ -1,6 +1,5 @@
 package io.freshet.cli.machines;
 
-import java.util.Objects;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.CommandException;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,7 +31,7 @@ import java.util.stream.Stream;
 public final class Placer {
     private static final int VOTERS = 3;
     private static final int LEAST_REPLICAS = 2;
-private static final String NOWHERE = "";
+    private static final String NOWHERE = "";
 
     /** The ports before this are left to gateways' clients. */
     static final int FIRST_NODE_PORT = 10;
@@ -101,7 +101,8 @@ private static final String NOWHERE = "";
     /** The same, with a choice for the sources that have fewer replicas than the others. */
     public static Membership.Change change(Blueprint layout, ClusterConfig config, Replicas replicas) {
         require(
-                layout.sources().containsAll(config.foundingSources()) && config.sources().containsAll(layout.sources()),
+                layout.sources().containsAll(config.foundingSources())
+                        && config.sources().containsAll(layout.sources()),
                 "a layout can't change a cluster's built-in sources: add one with CREATE SOURCE");
         Placer placer = new Placer(layout, config.nodes());
         for (NodeSpec node : config.nodes()) {
@@ -120,7 +121,8 @@ private static final String NOWHERE = "";
         int replicas = config.sources().isEmpty() ? Math.max(LEAST_REPLICAS, layout.replicas()) : layout.replicas();
         Placer placer = new Placer(layout, config.nodes());
         placer.addVoters(number -> NodeSpec.sourceVoter(source, number, NOWHERE, 1));
-        IntStream.rangeClosed(1, replicas).forEach(number -> placer.addIfNew(NodeSpec.replica(source, number, NOWHERE, 1)));
+        IntStream.rangeClosed(1, replicas)
+                .forEach(number -> placer.addIfNew(NodeSpec.replica(source, number, NOWHERE, 1)));
         return placer.joining;
     }
 
@@ -150,7 +152,8 @@ private static final String NOWHERE = "";
         resizeStore();
         boolean asTheyAre = replicas == Replicas.AS_THEY_ARE
                 && layout.replicas() == NodeCounts.of(members).replicas();
-        for (String source : sourcesWithVoters()) { List<NodeSpec> own = members.stream()
+        for (String source : sourcesWithVoters()) {
+            List<NodeSpec> own = members.stream()
                     .filter(node -> source.equals(node.source()))
                     .toList();
             int wanted = asTheyAre ? NodeCounts.of(own).replicas() : layout.replicas();

@@ -1,6 +1,5 @@
 package io.freshet.cli.machines;
 
-import java.util.Set;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.cluster.ClusterFolder;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -105,12 +105,17 @@ public final class Steering implements AutoCloseable {
     /** Returns when a new built-in source's nodes have joined, and answer. They can't be ready before the catalog has the source. */
     public void addSource(String source) throws IOException {
         commit(Membership.Change.joining(Placer.forSource(source, refresh())));
-        List<String> own = admin.config().nodes().stream().filter(node -> source.equals(node.source())).map(NodeSpec::name).toList();
+        List<String> own = admin.config().nodes().stream()
+                .filter(node -> source.equals(node.source()))
+                .map(NodeSpec::name)
+                .toList();
         require(admin.config().isBuiltIn(source), "other nodes have the names that this source's would get");
         startIfOurs(own);
         await(() -> {
             Set<String> answering = admin.reports(own).keySet();
-            return Optional.of(own.stream().filter(name -> !answering.contains(name)).toList())
+            return Optional.of(own.stream()
+                            .filter(name -> !answering.contains(name))
+                            .toList())
                     .filter(silent -> !silent.isEmpty())
                     .map(silent -> describe(silent) + " to start");
         });

@@ -1,7 +1,7 @@
 package io.freshet.cli.node;
 
-import io.freshet.connect.api.SourceNodes;
 import io.freshet.connect.api.Connectors;
+import io.freshet.connect.api.SourceNodes;
 import io.freshet.connect.capture.CaptureNode;
 import io.freshet.connect.capture.CaptureProbes;
 import io.freshet.controller.ControllerNode;
@@ -57,7 +57,9 @@ public final class NodeMain {
         }
         NodeProcess.start(ClusterConfig.load(clusterFile).checked(), name, folder, env -> {
                     env.onMembership(() -> endIfRemoved(env));
-                    return start(env.self().role() == Role.STORE ? OrderedRestores.obey(env, folder) : env, new SourceNodesProcess(clusterFile, folder));
+                    return start(
+                            env.self().role() == Role.STORE ? OrderedRestores.obey(env, folder) : env,
+                            new SourceNodesProcess(clusterFile, folder));
                 })
                 .awaitClose();
     }

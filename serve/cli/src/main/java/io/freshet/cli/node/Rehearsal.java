@@ -1,6 +1,5 @@
 package io.freshet.cli.node;
 
-import io.freshet.connect.api.SourceNodes;
 import io.freshet.bench.wire.Endpoint;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.cluster.ClusterFolder;
@@ -10,6 +9,7 @@ import io.freshet.cli.cluster.Ports;
 import io.freshet.cli.command.RootCommand;
 import io.freshet.cli.status.Logins;
 import io.freshet.cli.status.Readiness;
+import io.freshet.connect.api.SourceNodes;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.real.NodeProcess;
@@ -53,7 +53,8 @@ public final class Rehearsal {
         ClusterConfig config = ClusterConfig.load(folder.configFile());
         System.setProperty(Logging.LEVEL_PROPERTY, "info");
         for (NodeSpec node : config.nodes()) {
-            NodeProcess.start(config, node.name(), folder.nodeFolder(node.name()), env -> NodeMain.start(env, SourceNodes.NONE));
+            NodeProcess.start(
+                    config, node.name(), folder.nodeFolder(node.name()), env -> NodeMain.start(env, SourceNodes.NONE));
         }
         try (Readiness readiness = new Readiness(config)) {
             CommandException.require(

@@ -1,17 +1,17 @@
 package io.freshet.cli.node;
 
-import java.util.ArrayList;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.List;
-import java.util.Optional;
+import io.freshet.connect.api.SourceNodes;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import io.freshet.connect.api.SourceNodes;
 import io.freshet.runtime.config.ClusterConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 
 /** Has a command of this release add a source's nodes, as {@code apply} adds any others. It starts them only where {@code up} has started this one. */
 public record SourceNodesProcess(Path clusterFile, Path nodeFolder) implements SourceNodes {
@@ -25,7 +25,10 @@ public record SourceNodesProcess(Path clusterFile, Path nodeFolder) implements S
         try {
             Path scratch = Files.createDirectories(nodeFolder.resolve(COMMAND));
             Path output = Files.createTempFile(scratch, source, ".log");
-            Process command = new ProcessBuilder(commandFor(source, scratch)).redirectErrorStream(true).redirectOutput(output.toFile()).start();
+            Process command = new ProcessBuilder(commandFor(source, scratch))
+                    .redirectErrorStream(true)
+                    .redirectOutput(output.toFile())
+                    .start();
             try {
                 if (!command.waitFor(PATIENCE) || command.exitValue() != 0) {
                     throw failure(source, Files.readAllLines(output).stream().reduce("", (_, later) -> later));
@@ -40,9 +43,20 @@ public record SourceNodesProcess(Path clusterFile, Path nodeFolder) implements S
     }
 
     private List<String> commandFor(String source, Path scratch) throws IOException {
-        List<String> command = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/java", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "--enable-native-access=ALL-UNNAMED"));
-        Optional.ofNullable(Long.getLong(NodeMain.OWNER_PROPERTY)).ifPresent(owner -> command.add("-D" + NodeMain.OWNER_PROPERTY + "=" + owner));
-        command.addAll(List.of("-cp", System.getProperty("java.class.path"), MAIN, COMMAND, "--dir=" + folderWithFile(scratch), source));
+        List<String> command = new ArrayList<>(List.of(
+                System.getProperty("java.home") + "/bin/java",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:+UseSerialGC",
+                "--enable-native-access=ALL-UNNAMED"));
+        Optional.ofNullable(Long.getLong(NodeMain.OWNER_PROPERTY))
+                .ifPresent(owner -> command.add("-D" + NodeMain.OWNER_PROPERTY + "=" + owner));
+        command.addAll(List.of(
+                "-cp",
+                System.getProperty("java.class.path"),
+                MAIN,
+                COMMAND,
+                "--dir=" + folderWithFile(scratch),
+                source));
         return command;
     }
 

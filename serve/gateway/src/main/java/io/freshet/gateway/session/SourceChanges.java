@@ -1,9 +1,9 @@
 package io.freshet.gateway.session;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.connect.api.Connectors;
 import io.freshet.connect.api.GivenOptions;
 import io.freshet.connect.api.SourceAdmin;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
@@ -46,7 +46,7 @@ final class SourceChanges {
         CompletableFuture<?> done = switch (statement.action()) {
             case SourceStatement.Create create -> create(job, bound, create);
             case SourceStatement.CreateBuiltIn _ -> createBuiltIn(job, bound);
-case SourceStatement.Alter(List<SourceOption.Text> options) ->
+            case SourceStatement.Alter(List<SourceOption.Text> options) ->
                 job.offload(() -> servers.get().alter(source.get(), new GivenOptions(options)))
                         .thenCompose(move -> commit(job, bound, move.outcome())
                                 .thenCompose(after -> tidy(
@@ -121,7 +121,8 @@ case SourceStatement.Alter(List<SourceOption.Text> options) ->
         }
         if (session.cluster.env().config().isBuiltIn(bound.statement().name())) {
             throw new SqlException(
-                    SqlState.DUPLICATE_OBJECT, "the nodes of a built-in source of this name have joined the cluster: drain them, or choose another name");
+                    SqlState.DUPLICATE_OBJECT,
+                    "the nodes of a built-in source of this name have joined the cluster: drain them, or choose another name");
         }
         return job.offload(
                         () -> servers.create(bound.id(), bound.statement().name(), new GivenOptions(create.options())))

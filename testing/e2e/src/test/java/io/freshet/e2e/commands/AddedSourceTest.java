@@ -1,10 +1,11 @@
 package io.freshet.e2e.commands;
 
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.freshet.e2e.TestCluster;
 import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class AddedSourceTest {
@@ -12,7 +13,8 @@ class AddedSourceTest {
     void aClusterMadeWithNoSourceGetsOneThatIsLikeAnyOther(@TempDir Path folder) {
         Path backup = folder.resolve("backup");
         try (TestCluster cluster = TestCluster.start(List.of())) {
-            cluster.psql("CREATE SCHEMA taken", "CREATE MATERIALIZED VIEW one AS SELECT 1").succeeded();
+            cluster.psql("CREATE SCHEMA taken", "CREATE MATERIALIZED VIEW one AS SELECT 1")
+                    .succeeded();
             assertThat(cluster.psql("CREATE SOURCE taken").err()).contains("already exists");
             assertThat(cluster.psql("BEGIN", "CREATE SOURCE events").err()).contains("transaction block");
 
@@ -26,7 +28,8 @@ class AddedSourceTest {
                     .succeeded();
             TestCluster.await("the old row expires", () -> idsIn(cluster).equals("0,1"));
             assertThat(cluster.psql("CREATE SOURCE events").err()).contains("already exists");
-            assertThat(cluster.freshet("export").succeeded()).containsSubsequence("CREATE SOURCE IF NOT EXISTS events;", "CREATE TABLE events.t");
+            assertThat(cluster.freshet("export").succeeded())
+                    .containsSubsequence("CREATE SOURCE IF NOT EXISTS events;", "CREATE TABLE events.t");
 
             cluster.freshet("down").succeeded();
             cluster.freshet("up", "--sources", "").succeeded();
@@ -37,13 +40,23 @@ class AddedSourceTest {
 
             try (TestCluster restored = TestCluster.restore(backup, cluster)) {
                 restored.psql("INSERT INTO events.t VALUES (2, '2001-01-01')").succeeded();
-                TestCluster.await("the rule has been restored", () -> idsIn(restored).equals("0,1,3"));
-                assertThat(restored.psql("SELECT count FROM events.past").succeeded().strip()).isEqualTo("2");
+                TestCluster.await(
+                        "the rule has been restored", () -> idsIn(restored).equals("0,1,3"));
+                assertThat(restored.psql("SELECT count FROM events.past")
+                                .succeeded()
+                                .strip())
+                        .isEqualTo("2");
             }
         }
     }
 
     private static String idsIn(TestCluster cluster) {
-        return cluster.psql("REFRESH MATERIALIZED VIEW every_id", "SELECT string_agg(id::text, ',' ORDER BY id) FROM every_id").succeeded().lines().toList().getLast();
+        return cluster.psql(
+                        "REFRESH MATERIALIZED VIEW every_id",
+                        "SELECT string_agg(id::text, ',' ORDER BY id) FROM every_id")
+                .succeeded()
+                .lines()
+                .toList()
+                .getLast();
     }
 }

@@ -7,6 +7,7 @@ import io.freshet.connect.api.Standing;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.plan.TableDef;
+import io.freshet.source.log.Bundles;
 import io.freshet.source.state.Table;
 import io.freshet.source.state.TableView;
 import java.util.ArrayDeque;
@@ -78,7 +79,7 @@ final class LogImage {
         while (place < RowMapView.END && edits.length() < PIECE_BYTES) {
             place = contents.rows.scanPage(place, RowMapView.END, (key, row) -> {
                 Edits.put(edits, contents.storedAs, key, row);
-                rows++;
+                rows += Bundles.count(row);
             });
         }
         if (place >= RowMapView.END) {
