@@ -32,8 +32,18 @@ public record Region(List<Axis> axes, List<Stretch> stretches) {
 
     private static final List<Map<Axis, List<Stretch>>> ANYWHERE = List.of(Map.of());
 
-    /** A column, in the ascending order of a type. Text is ordered by its bytes where only equality and prefixes matter. */
-    public record Axis(int column, SqlType type) {}
+    /**
+     * A column, in the ascending order of a type. Text is ordered by its bytes where only equality and prefixes matter.
+     *
+     * @param coordinate 0 for a point's x, 1 for its y, or {@link #WHOLE}
+     */
+    public record Axis(int column, SqlType type, int coordinate) {
+        public static final int WHOLE = -1;
+
+        Axis(int column, SqlType type) {
+            this(column, type, WHOLE);
+        }
+    }
 
     /**
      * Regions outside which no row passes the condition or makes it fail, or null if such a row may be anywhere.
@@ -41,13 +51,16 @@ public record Region(List<Axis> axes, List<Stretch> stretches) {
      * @param condition with literals for its constants, and tested {@linkplain Conditions#asTested as a read does}
      */
     public static @Nullable List<Region> covering(Expr condition, List<SqlType> types) {
-        Expr safe = Exprs.and(Exprs.conjuncts(condition).stream()
-                .filter(test -> !Conditions.canFail(test))
-                .toList());
-        List<Map<Axis, List<Stretch>>> alternatives = alternativesOf(safe, types);
+        BoxTests shapes = new BoxTests(types);
+        List<Map<Axis, List<Stretch>>> alternatives =
+                alternativesOf(Exprs.and(shapes.implied(condition)), shapes.allTypes());
         return alternatives.contains(Map.<Axis, List<Stretch>>of())
                 ? null
-                : alternatives.stream().flatMap(each -> boxesOf(each).stream()).toList();
+                : alternatives.stream()
+                        .flatMap(each -> boxesOf(each).stream())
+                        .map(box ->
+                                new Region(box.axes.stream().map(shapes::ofRow).toList(), box.stretches))
+                        .toList();
     }
 
     /** The test as an OR of ANDs of "this column is in one of these stretches", with everything else left out. */

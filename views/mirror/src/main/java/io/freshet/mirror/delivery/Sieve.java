@@ -2,6 +2,8 @@ package io.freshet.mirror.delivery;
 
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowFormat;
+import io.freshet.expr.Datum;
+import io.freshet.expr.value.Coordinates;
 import io.freshet.expr.value.ValueOrder;
 import io.freshet.mirror.contents.ErrorRows;
 import io.freshet.plan.read.Region;
@@ -126,6 +128,7 @@ public final class Sieve<T> {
     /** The regions over one set of columns, in a few trees of falling size, so that adding one rebuilds little. */
     private final class Space {
         private final int[] columns;
+        private final int[] coordinates;
         private final ValueOrder[] orders;
         private final ByteArrayList[] point;
         private final List<RegionTree<Member>> trees = new ArrayList<>();
@@ -135,6 +138,7 @@ public final class Sieve<T> {
 
         Space(List<Region.Axis> axes) {
             columns = axes.stream().mapToInt(Region.Axis::column).toArray();
+            coordinates = axes.stream().mapToInt(Region.Axis::coordinate).toArray();
             orders = axes.stream().map(axis -> ValueOrder.of(axis.type())).toArray(ValueOrder[]::new);
             point = new ByteArrayList[columns.length];
             Arrays.setAll(point, _ -> new ByteArrayList());
@@ -178,8 +182,14 @@ public final class Sieve<T> {
         void search() {
             for (int axis = 0; axis < columns.length; axis++) {
                 point[axis].clear();
-                orders[axis].appendSortKey(
-                        row.data(), RowFormat.skip(row.data(), row.offset(), columns[axis]), point[axis]);
+                int at = RowFormat.skip(row.data(), row.offset(), columns[axis]);
+                if (coordinates[axis] != Region.Axis.WHOLE
+                        && Datum.decode(row.data(), at) instanceof Datum.Bytes shape) {
+                    Datum number = Datum.ofDouble(Coordinates.of(shape.bytes())[coordinates[axis]]);
+                    orders[axis].appendSortKey(Datum.toRow(List.of(number)), 0, point[axis]);
+                } else {
+                    orders[axis].appendSortKey(row.data(), at, point[axis]);
+                }
             }
             for (RegionTree<Member> tree : trees) {
                 tree.find(point, onFound);

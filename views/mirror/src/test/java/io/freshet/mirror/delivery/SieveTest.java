@@ -3,6 +3,7 @@ package io.freshet.mirror.delivery;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.core.SqlException;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.expr.Comparison;
@@ -10,6 +11,9 @@ import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeKind;
+import io.freshet.expr.geometry.Box;
+import io.freshet.expr.geometry.Point;
 import io.freshet.expr.value.Spellings;
 import io.freshet.expr.value.ValueType;
 import io.freshet.mirror.contents.Filter;
@@ -19,8 +23,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -108,6 +115,76 @@ class SieveTest {
                     throw new AssertionError("there was no room");
                 }))
                 .isFalse();
+    }
+
+    /** A filter must also be dealt every row on which it fails. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aBoxGetsThePointsThatItHolds(long seed) {
+        Random random = new Random(seed);
+        SqlType point = SqlType.of(TypeKind.POINT);
+        List<SqlType> types = List.of(SqlType.FLOAT8, point, SqlType.FLOAT8, SqlType.INT8);
+        List<Double> odd = List.of(Double.NaN, -0.0, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY);
+        DoubleSupplier number = () -> random.nextInt(10) == 0 ? odd.get(random.nextInt(4)) : random.nextInt(-3, 4);
+        Supplier<Point> anywhere = () -> new Point(number.getAsDouble(), number.getAsDouble());
+        Expr made = new Expr.Call(
+                "point", List.of(new Expr.Column(0, types.get(0)), new Expr.Column(2, types.get(2))), point);
+        Supplier<Expr> inBox = () -> {
+            Expr tested = random.nextBoolean() ? made : new Expr.Column(1, point);
+            Expr box =
+                    new Expr.Literal(Box.between(anywhere.get(), anywhere.get()).toDatum(), SqlType.of(TypeKind.BOX));
+            return random.nextBoolean()
+                    ? new Expr.Call("<@", List.of(tested, box), SqlType.BOOLEAN)
+                    : new Expr.Call("@>", List.of(box, tested), SqlType.BOOLEAN);
+        };
+        Expr one = new Expr.Literal(Datum.of(1L), SqlType.INT8);
+        Expr divides = new Expr.Compare(
+                Comparison.EQUAL,
+                new Expr.Call("/", List.of(one, new Expr.Column(3, SqlType.INT8)), SqlType.INT8),
+                one);
+        Sieve<Filter> sieve = new Sieve<>();
+        for (int i = 0; i < 100; i++) {
+            for (Expr condition :
+                    List.of(inBox.get(), Exprs.or(inBox.get(), inBox.get()), Exprs.and(inBox.get(), divides))) {
+                Filter filter = Filter.compile(types, condition);
+                assertThat(sieve.owners().contains(filter) || sieve.add(filter, filter.regions()))
+                        .isTrue();
+            }
+        }
+        int wanted = 0;
+        int spared = 0;
+        for (int i = 0; i < 500; i++) {
+            RowBatch row = RowBatch.builder()
+                    .add(
+                            1,
+                            Datum.toRow(Stream.of(
+                                            Datum.ofDouble(number.getAsDouble()),
+                                            anywhere.get().toDatum(),
+                                            Datum.ofDouble(number.getAsDouble()),
+                                            Datum.of(random.nextLong(2)))
+                                    .map(value -> random.nextInt(12) == 0 ? Datum.NULL : value)
+                                    .toList()))
+                    .build();
+            Map<Filter, RowBatch> dealt = new HashMap<>();
+            assertThat(sieve.deal(row, Long.MAX_VALUE, dealt::put)).isTrue();
+            for (Filter filter : sieve.owners()) {
+                if (passesOrFails(filter, row)) {
+                    assertThat(dealt).containsKey(filter);
+                    wanted++;
+                }
+            }
+            spared += sieve.owners().size() - dealt.size();
+        }
+        assertThat(wanted).isGreaterThan(10_000);
+        assertThat(spared).isGreaterThan(80_000);
+    }
+
+    private static boolean passesOrFails(Filter filter, RowBatch row) {
+        try {
+            return !filter.applyResidual(row).isEmpty();
+        } catch (SqlException _) {
+            return true;
+        }
     }
 
     private static Expr between(int column, long from, long width) {
