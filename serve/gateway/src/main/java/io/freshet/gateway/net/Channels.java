@@ -8,6 +8,7 @@ import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.util.AttributeKey;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Moves clients' channels between loops, and deals with those that may be moving. */
 public final class Channels {
@@ -67,12 +68,12 @@ public final class Channels {
         });
     }
 
-    /** Closes a channel from any thread, on the loop that has it by then. */
-    static void close(Channel channel) {
+    /** Acts on a channel from any thread, on the loop that has it by then. */
+    static void onItsLoop(Channel channel, Consumer<Channel> action) {
         if (channel.eventLoop().inEventLoop()) {
-            var _ = channel.close();
+            action.accept(channel);
         } else {
-            channel.eventLoop().execute(() -> close(channel));
+            channel.eventLoop().execute(() -> onItsLoop(channel, action));
         }
     }
 }

@@ -62,6 +62,9 @@ public final class Listener {
         this.env = env;
         env.onMembership(this::followMembership);
         followMembership();
+        env.every(
+                ClientResends.REVIEW_PERIOD,
+                () -> clients.forEach(client -> Channels.onItsLoop(client, ClientResends::review)));
         Dealer dealer = new Dealer();
         bound = new ServerBootstrap()
                 .group(env.eventLoop())
@@ -123,7 +126,11 @@ public final class Listener {
         double lateness = Math.sqrt(env.random().nextDouble());
         env.schedule(Duration.ofNanos((long) (lateness * DRAIN_TIME.minus(GRACE).toNanos())), () -> {
             client.attr(DISMISSED).set(true);
-            env.schedule(GRACE, () -> Channels.close(client));
+            env.schedule(
+                    GRACE,
+                    () -> Channels.onItsLoop(client, own -> {
+                        var _ = own.close();
+                    }));
         });
     }
 
@@ -153,6 +160,7 @@ public final class Listener {
             next = (next + 1) % servers.size();
             client.config().setOption(ChannelOption.TCP_NODELAY, true);
             client.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+            ClientResends.start(client);
             client.config().setWriteBufferWaterMark(WATER_MARKS);
             client.pipeline().addLast(new ChannelInitializer<Channel>() {
                 @Override
