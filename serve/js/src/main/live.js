@@ -35,6 +35,7 @@ const TOO_OLD = "72000";
 /**
  * @typedef {object} Options
  * @property {readonly string[]} gateways Their HTTP addresses.
+ * @property {boolean} [discover] Whether it may also use the gateways that those name. The default is true.
  * @property {() => string | Promise<string>} [token] Asked before each connection, so it can renew a token that has expired.
  * @property {string} [user] With `password`, in place of a token.
  * @property {string} [password]
@@ -80,13 +81,13 @@ export class LiveClient {
   /** @type {Entry[]} */
   #followed = [];
   #isRestartDue = false;
-  #gateway;
+  #route;
 
   /** @param {Options} options */
   constructor(options) {
     if (options.gateways.length === 0) throw new TypeError("a client needs the address of a gateway");
-    this.#options = { ...options, gateways: options.gateways.map(liveUrl) };
-    this.#gateway = Math.floor(Math.random() * options.gateways.length);
+    this.#options = { ...options };
+    this.#route = new Route(options.gateways.map(liveUrl), options.discover ?? true);
   }
 
   /**
@@ -173,17 +174,19 @@ export class LiveClient {
    * @param {AbortSignal} stopped
    */
   async #follow(entries, stopped) {
-    const { gateways } = this.#options;
+    const route = this.#route;
     /** @type {string | undefined} The frontier of these entries' rows, if they can be resumed from. */
     let after;
     /** @type {number | undefined} */
     let rowsTime;
+    /** It leaves only one gateway that says it is cut off, since all may be. */
+    let hasFled = false;
     this.#setStatus({ state: "connecting" });
     for (let failures = 0; !stopped.aborted; failures++) {
-      const gateway = new URL(gateways[this.#gateway]).origin;
+      const gateway = new URL(route.url).origin;
       const began = performance.now();
       try {
-        for await (const { kind, data } of this.#events(gateways[this.#gateway], entries, after, stopped)) {
+        for await (const { kind, data } of this.#events(route.url, entries, after, stopped)) {
           if (stopped.aborted) return;
           if (performance.now() - began > SILENCE_MS) failures = 0;
           rowsTime = performance.now() - data.lag_ms;
@@ -194,6 +197,11 @@ export class LiveClient {
           const reason = data.waiting_for ?? (isBehind ? this.#status.reason : undefined);
           this.#status = { state: isBehind ? "behind" : "live", lagMs: data.lag_ms, frontier: after, gateway, reason };
           tellAll([...changed.flatMap((entry) => [...entry.listeners]), ...this.#statusListeners]);
+          hasFled &&= isBehind;
+          if (data.cut_off && !hasFled && route.length > 1) {
+            hasFled = true;
+            throw new Error("the gateway is cut off");
+          }
         }
       } catch (failure) {
         if (stopped.aborted) return;
@@ -211,8 +219,7 @@ export class LiveClient {
           after = rowsTime = undefined;
           refuse(entries, error);
         }
-        // Any other gateway comes next, so that a lost one's clients spread over the rest.
-        if (!error) this.#gateway = (this.#gateway + 1 + randomBelow(gateways.length - 1)) % gateways.length;
+        if (!error) route.moveOn();
         this.#setStatus({
           state: entries[0].result.error ? "failing" : "connecting",
           lagMs: rowsTime && Math.round(performance.now() - rowsTime),
@@ -220,7 +227,7 @@ export class LiveClient {
           reason: failure instanceof Error ? failure.message : String(failure),
         });
       }
-      const pause = Math.min(MOST_PAUSE_MS, LEAST_PAUSE_MS * 2 ** Math.floor(failures / gateways.length));
+      const pause = Math.min(MOST_PAUSE_MS, LEAST_PAUSE_MS * 2 ** Math.floor(failures / route.length));
       await new Promise((wake) => setTimeout(wake, randomBelow(pause)));
     }
   }
@@ -246,6 +253,7 @@ export class LiveClient {
         const refusal = await response.json();
         throw typeof refusal?.code === "string" ? new LiveError(refusal) : new Error(`HTTP ${response.status}`);
       }
+      this.#route.learn(url, response.headers.get("freshet-gateways") ?? "");
       const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
       let pending = "";
       for (let read = await reader.read(); !read.done; read = await reader.read()) {
@@ -282,6 +290,60 @@ export class LiveClient {
   #setStatus(status) {
     this.#status = status;
     tellAll([...this.#statusListeners]);
+  }
+}
+
+/** The gateways, in the order in which they are tried. Each client has its own, so that a lost one's clients spread over the rest. */
+class Route {
+  #given;
+  #discovers;
+  #order;
+  /** @type {Map<string, string>} The zones of the addresses that have answered, or have been named. */
+  #zones = new Map();
+
+  /**
+   * @param {string[]} given
+   * @param {boolean} discovers
+   */
+  constructor(given, discovers) {
+    this.#given = given
+      .map((url) => ({ url, place: Math.random() }))
+      .sort((a, b) => a.place - b.place)
+      .map(({ url }) => url);
+    this.#discovers = discovers;
+    this.#order = this.#given;
+  }
+
+  get url() {
+    return this.#order[0];
+  }
+
+  get length() {
+    return this.#order.length;
+  }
+
+  moveOn() {
+    this.#order = [...this.#order.slice(1), this.url];
+  }
+
+  /**
+   * Puts the gateways of other zones next.
+   *
+   * @param {string} url The one that has answered.
+   * @param {string} header It and then some others, each as `host:port/zone`.
+   */
+  learn(url, header) {
+    const named = [...header.matchAll(/([^,/]+)\/([^,]*)/g)].map(([, address, zone]) => ({
+      url: URL.canParse(`http://${address}`) ? liveUrl(`${new URL(url).protocol}//${address}`) : "",
+      zone,
+    }));
+    const zone = named[0]?.zone;
+    // Behind a proxy, the addresses that gateways have for each other may lead nowhere.
+    const usable = this.#discovers && named[0]?.url === url ? named.filter((each) => each.url) : [];
+    for (const each of [...usable, { url, zone }]) this.#zones.set(each.url, each.zone);
+    const others = [...new Set([...usable.map((each) => each.url), ...this.#given])].filter((each) => each !== url);
+    const isNear = (/** @type {string} */ other) => Number(this.#zones.get(other) === zone);
+    this.#order = [url, ...(zone ? others.sort((a, b) => isNear(a) - isNear(b)) : others)];
   }
 }
 

@@ -128,7 +128,13 @@ final class Events implements UpdateFormat {
 
     private static byte[] lag(Lag lag) {
         ObjectNode data = Json.object().put("lag_ms", lag.millis()).put("waiting_for", lag.waitingFor());
-        return named("lag", (lag.isLowerBound() ? data.put("at_least", true) : data).toString());
+        if (lag.isLowerBound()) {
+            data.put("at_least", true);
+        }
+        if (lag.isCutOff()) {
+            data.put("cut_off", true);
+        }
+        return named("lag", data.toString());
     }
 
     private static byte[] error(HttpFailure failure) {

@@ -46,6 +46,8 @@ final class Exchange {
     /** How long a browser may go without asking again whether it may send a request. Chromium allows no more. */
     private static final int PREFLIGHT_SECONDS = 7200;
 
+    private static final String GATEWAYS = "freshet-gateways";
+
     private final Channel channel;
     private final HttpRequest request;
     private final Output body;
@@ -108,6 +110,11 @@ final class Exchange {
                 .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
                 .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type, last-event-id")
                 .set(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, PREFLIGHT_SECONDS);
+    }
+
+    /** Only for a client that has logged in. */
+    void nameGateways(String gateways) {
+        moreHeaders.set(GATEWAYS, gateways).set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, GATEWAYS);
     }
 
     /** Reads part of the request. What can't be read is the client's fault. */

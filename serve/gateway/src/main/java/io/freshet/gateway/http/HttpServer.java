@@ -13,8 +13,11 @@ import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.console.Exhibitor;
 import io.freshet.gateway.monitor.Metrics;
 import io.freshet.gateway.monitor.Monitor;
+import io.freshet.gateway.net.Fallbacks;
 import io.freshet.gateway.subscribe.Feeds;
+import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
+import io.freshet.runtime.config.NodeSpec;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -122,6 +125,10 @@ public final class HttpServer {
 
     private CompletableFuture<Done> route(Job job, Exchange exchange, List<String> path, Visitor visitor) {
         User user = visitor.user();
+        if (isForRows(path)) {
+            Env env = cluster.env();
+            exchange.nameGateways(Fallbacks.of(env.config(), env.self(), NodeSpec::httpPort, env.random()));
+        }
         if (path.equals(LIVE)) {
             return live.follow(job, exchange, visitor);
         }

@@ -12,6 +12,7 @@ import io.freshet.gateway.auth.ScramExchange;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.auth.Users;
 import io.freshet.gateway.net.ClientTls;
+import io.freshet.gateway.net.Fallbacks;
 import io.freshet.gateway.net.Output;
 import io.freshet.gateway.settings.Setting;
 import io.freshet.gateway.settings.Settings;
@@ -20,7 +21,9 @@ import io.freshet.gateway.system.Caller;
 import io.freshet.gateway.wire.Backend;
 import io.freshet.gateway.wire.Frontend;
 import io.freshet.gateway.wire.FrontendDecoder;
+import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
+import io.freshet.runtime.config.NodeSpec;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -204,6 +207,8 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
         requested.keySet().removeIf(name -> name.startsWith(PROTOCOL_OPTION));
         Settings settings = client.settings(requested, server.cluster()::catalog);
         settings.record(Setting.SESSION_AUTHORIZATION, user);
+        Env env = server.cluster().env();
+        settings.record(Setting.GATEWAYS, Fallbacks.of(env.config(), env.self(), NodeSpec::sqlPort, env.random()));
         settings.record(Setting.MAX_CONNECTIONS, Long.toString(server.cluster().maxConnections()));
         settings.record(
                 Setting.IS_SUPERUSER, client.isSuperuser(server.cluster().catalog()) ? "on" : "off");

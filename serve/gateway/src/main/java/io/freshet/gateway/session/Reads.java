@@ -283,7 +283,9 @@ final class Reads {
                                     after);
                 })
                 .thenCompose(request -> session.server.feeds().open(job, user, _ -> {}, request, lag -> {
-                    session.notice(lag.message());
+                    session.notice(
+                            lag.isCutOff() ? SqlState.CANNOT_CONNECT_NOW : SqlState.SUCCESSFUL_COMPLETION,
+                            lag.message());
                     session.output.flush();
                 }));
     }

@@ -187,9 +187,12 @@ final class Session {
     }
 
     void notice(String message) {
+        notice(SqlState.SUCCESSFUL_COMPLETION, message);
+    }
+
+    void notice(SqlState state, String message) {
         if (settings.wantsNotices()) {
-            SqlError notice = new SqlError(SqlState.SUCCESSFUL_COMPLETION, message);
-            Backend.report(output.buffer(), Backend.Severity.NOTICE, notice, null);
+            Backend.report(output.buffer(), Backend.Severity.NOTICE, new SqlError(state, message), null);
         }
     }
 

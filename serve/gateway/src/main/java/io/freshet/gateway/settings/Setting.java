@@ -38,6 +38,7 @@ public enum Setting {
     EVERY_STEP("freshet.every_step", "off", false, Values::bool),
     FRONTIER("freshet.frontier", "", true, null),
     FRONTIER_ON_ROWS("freshet.frontier_on_rows", "on", false, Values::bool),
+    GATEWAYS("freshet.gateways", "", true, null),
     LAG_MS("freshet.lag_ms", "", true, null),
     LAST_COMMIT("freshet.last_commit", "", true, null),
     MIN_FRONTIER(

@@ -406,7 +406,10 @@ public final class Feed implements AutoCloseable {
             hasLineSinceNotice = false;
             noticedAt = now;
             spokeAt = now;
-            onLag.accept(lag.get());
+            // While only the controller is away, lines still come, and no other gateway would do better.
+            boolean isCutOff = !cluster.controller().isConnected()
+                    && now - (delivered == null ? openedAt : lineAt) > SILENCE_NANOS;
+            onLag.accept(isCutOff ? lag.get().asCutOff() : lag.get());
         } else if (mayRepeat && now - lineAt > OVERDUE_NANOS) {
             repeatFrontier(now);
         }

@@ -12,8 +12,17 @@ import org.jspecify.annotations.Nullable;
  * How far a stalled view is behind, and why.
  *
  * @param isLowerBound whether the gateway has no moment of the view, and knows only that the subscriber is this far behind
+ * @param isCutOff whether the gateway hears neither the controller nor the view's store, so that another may do better
  */
-public record Lag(String view, long millis, boolean isLowerBound, String waitingFor) {
+public record Lag(String view, long millis, boolean isLowerBound, String waitingFor, boolean isCutOff) {
+    Lag(String view, long millis, boolean isLowerBound, String waitingFor) {
+        this(view, millis, isLowerBound, waitingFor, false);
+    }
+
+    Lag asCutOff() {
+        return new Lag(view, millis, isLowerBound, waitingFor, true);
+    }
+
     /** The lag of a view that stands at this moment, if it is stalled. */
     public static Optional<Lag> ifStalled(Cluster cluster, User user, ViewDef view, Moment published) {
         long millis = cluster.controller().lagMillis(published);

@@ -11,7 +11,9 @@ let exhibit;
 let views = [];
 
 /** The panels of one client advance together, so those of stalled views wait on a second, and hold up no other. */
-const [fresh, stalled] = [0, 1].map(() => new LiveClient({ gateways: [new URL(".", location.href).href] }));
+const [fresh, stalled] = [0, 1].map(
+  () => new LiveClient({ gateways: [new URL(".", location.href).href], discover: false }),
+);
 
 /** For each view on the board, how it is watched, and its last result. */
 const watches = new Map();

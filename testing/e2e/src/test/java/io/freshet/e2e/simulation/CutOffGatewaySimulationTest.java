@@ -69,6 +69,18 @@ class CutOffGatewaySimulationTest {
         assertThat(subscribers).allSatisfy(each -> assertThat(each.notices).hasSizeGreaterThanOrEqualTo(9));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"worker-", "controller-", "store-"})
+    void onlyAGatewayThatIsCutOffSaysSoInItsNotices(String lostBefore) {
+        cutOff(lostBefore);
+        assertThat(subscribers)
+                .allSatisfy(each -> assertThat(each.notices).isNotEmpty().noneMatch(text -> text.contains("C57P03")));
+        cutOff("gateway-2");
+
+        assertThat(subscribers)
+                .allSatisfy(each -> assertThat(each.notices.getLast()).contains("C57P03"));
+    }
+
     private void cutOff(String nodes) {
         sim.network().cut((from, to) -> from.startsWith(nodes) != to.startsWith(nodes));
         sim.runFor(Duration.ofSeconds(5));

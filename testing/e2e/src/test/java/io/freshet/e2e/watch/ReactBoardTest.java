@@ -71,7 +71,8 @@ class ReactBoardTest {
             List<String> origins = Stream.of(1, 2)
                     .map(gateway -> Site.of(cluster.gateway(gateway)).origin())
                     .toList();
-            Page page = browser.open(issuer.url() + "/index.html?gateway=" + String.join("&gateway=", origins));
+            // It has to learn of the second.
+            Page page = browser.open(issuer.url() + "/index.html?gateway=" + origins.getFirst());
             Locator busiest = page.locator("#busiest li");
             assertThat(busiest).hasText(new String[] {"d 4", "c 3", "b 2"});
 
