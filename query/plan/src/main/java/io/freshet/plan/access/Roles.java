@@ -27,6 +27,9 @@ public final class Roles {
     /** The superuser that every cluster starts with. Its password is in the cluster file, so SQL can't lock it out. */
     public static final RoleDef FIRST_USER = new RoleDef(1, "freshet", true, true, null, List.of(), Map.of(), null);
 
+    /** Its members see how the whole cluster is doing, but none of its rows. A catalog has it from the first time that it is granted. */
+    public static final RoleDef MONITOR = RoleDef.named(2, "pg_monitor");
+
     public static final Roles INITIAL = of(List.of(PUBLIC, FIRST_USER));
 
     private final Map<Long, RoleDef> byId = new LinkedHashMap<>();

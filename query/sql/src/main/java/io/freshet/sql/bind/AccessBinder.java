@@ -1,5 +1,6 @@
 package io.freshet.sql.bind;
 
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
@@ -11,6 +12,7 @@ import io.freshet.plan.access.Need;
 import io.freshet.plan.access.Privilege;
 import io.freshet.plan.access.RoleChange;
 import io.freshet.plan.access.RoleDef;
+import io.freshet.plan.access.Roles;
 import io.freshet.plan.access.ScramVerifier;
 import io.freshet.sql.ast.Access;
 import io.freshet.sql.ast.Name;
@@ -62,6 +64,9 @@ final class AccessBinder {
     }
 
     private String create(Access.CreateRole create) {
+        if (create.name().equals(Roles.MONITOR.name())) {
+            throw new SqlException(SqlState.RESERVED_NAME, "role name \"" + create.name() + "\" is reserved");
+        }
         long id = newId();
         changes.add(new RoleChange.Create(RoleDef.named(id, create.name())));
         changes.add(new RoleChange.Alter(id, create.user(), null));
@@ -74,7 +79,7 @@ final class AccessBinder {
         if (attributes.password() != null) {
             changes.add(new RoleChange.SetPassword(role, verifier(attributes.password())));
         }
-        attributes.groups().forEach(group -> changes.add(new RoleChange.SetMembership(role, role(group), true)));
+        attributes.groups().forEach(group -> changes.add(new RoleChange.SetMembership(role, group(group), true)));
     }
 
     private @Nullable ScramVerifier verifier(String password) {
@@ -140,7 +145,7 @@ final class AccessBinder {
     private String membership(Access.Membership statement) {
         for (String role : statement.roles()) {
             for (String group : statement.groups()) {
-                changes.add(new RoleChange.SetMembership(role(role), role(group), statement.grant()));
+                changes.add(new RoleChange.SetMembership(role(role), group(group), statement.grant()));
             }
         }
         return statement.grant() ? "GRANT ROLE" : "REVOKE ROLE";
@@ -207,6 +212,22 @@ final class AccessBinder {
 
     private long role(String name) {
         return names.role(name).id();
+    }
+
+    private long group(String name) {
+        // An earlier release let anybody's role have the name.
+        if (!name.equals(Roles.MONITOR.name())
+                || catalog.roles()
+                        .find(name)
+                        .filter(found -> found.id() != Roles.MONITOR.id())
+                        .isPresent()) {
+            return role(name);
+        }
+        if (ClusterVersion.spoken() < 7) {
+            throw SqlException.unsupported("the role " + name + " before the cluster's version has been raised");
+        }
+        changes.add(new RoleChange.Create(Roles.MONITOR));
+        return Roles.MONITOR.id();
     }
 
     private long newId() {

@@ -95,6 +95,11 @@ final class Names {
                         ? catalog.roles().find(role)
                         : catalog.roles().find(name))
                 .orElseThrow(() -> missing(ObjectKind.ROLE, name));
+        if (found.id() == Roles.MONITOR.id()) {
+            throw new SqlException(
+                    SqlState.RESERVED_NAME,
+                    "role \"" + found.name() + "\" is built in: it can only be granted and revoked");
+        }
         context.premises.add(new Premise.RoleMeans(found.name(), found.id()));
         return found;
     }

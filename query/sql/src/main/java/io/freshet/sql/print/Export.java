@@ -171,7 +171,7 @@ public final class Export {
 
     private void writeRoles() {
         for (RoleDef role : catalog.roles().all()) {
-            if (Roles.INITIAL.find(role.id()).isEmpty()) {
+            if (Roles.INITIAL.find(role.id()).isEmpty() && role.id() != Roles.MONITOR.id()) {
                 add("CREATE ROLE " + role(role.id()) + (role.login() ? " LOGIN" : "")
                         + (role.superuser() ? " SUPERUSER" : ""));
             }

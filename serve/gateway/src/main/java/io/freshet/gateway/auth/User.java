@@ -75,6 +75,20 @@ public record User(
         return catalog.roles().isSuperuser(roleIn(catalog));
     }
 
+    /** Whether the user may see how every view, source, sink and node is doing. */
+    public boolean isMonitor(Catalog catalog) {
+        return catalog.roles().actsAs(roleIn(catalog), Roles.MONITOR.id());
+    }
+
+    public boolean mayWatch(Catalog catalog, long relation) {
+        return isMonitor(catalog) || mayRead(catalog, relation);
+    }
+
+    /** The sources whose state the user may see. */
+    public List<String> watchedSources(Catalog catalog) {
+        return isMonitor(catalog) ? List.copyOf(catalog.sources()) : sources(catalog);
+    }
+
     public boolean mayRead(Catalog catalog, long relation) {
         return catalog.rights().mayRead(roleIn(catalog), catalog.relationOf(relation));
     }

@@ -29,6 +29,7 @@ import io.freshet.plan.Premise;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.roll.RollReader;
 import io.freshet.source.SourceProbe;
 import io.freshet.source.SourceReader;
 import io.freshet.source.SourceWitnesses;
@@ -76,6 +77,7 @@ public final class Cluster {
     private final StoppedReads stoppedReads = new StoppedReads(this);
     private final long maxConnections;
     private final History history;
+    private final RollReader roll;
     private final long startedAt;
     private final Map<String, SourceWriter> writers = new HashMap<>();
     private final Map<String, SourceReader> readers = new HashMap<>();
@@ -102,6 +104,7 @@ public final class Cluster {
         this.witnesses = witnesses;
         this.transactionIds = transactionIds;
         this.env = env;
+        this.roll = new RollReader(env);
         this.startedAt = env.nanoTime();
         this.controller = controller;
         this.mirror = mirror;
@@ -118,6 +121,10 @@ public final class Cluster {
 
     public ControllerClient controller() {
         return controller;
+    }
+
+    public RollReader roll() {
+        return roll;
     }
 
     public Mirror mirror() {

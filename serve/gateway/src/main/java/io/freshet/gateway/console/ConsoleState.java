@@ -107,6 +107,6 @@ public record ConsoleState(
                 overview.nodes().stream().map(Node::of).toList(),
                 overview.leases(),
                 overview.hotKeys(),
-                overview.isAdministrator() ? exhibit : null);
+                overview.user().isSuperuser(overview.catalog()) ? exhibit : null);
     }
 }

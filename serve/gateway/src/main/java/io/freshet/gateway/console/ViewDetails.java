@@ -33,7 +33,9 @@ public record ViewDetails(
     /** Nothing if there is no such view, or the user may not see it. */
     public static Optional<ViewDetails> of(Overview overview, String name) {
         return overview.views().stream()
-                .filter(state -> state.view().name().equals(name))
+                .filter(state -> state.view().name().equals(name)
+                        && overview.user()
+                                .mayRead(overview.catalog(), state.view().id()))
                 .findFirst()
                 .map(state -> of(overview, state));
     }

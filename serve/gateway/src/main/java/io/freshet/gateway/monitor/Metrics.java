@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** {@code /metrics}: an overview in Prometheus's words and, for a superuser, this gateway's own meters. */
+/** {@code /metrics}: an overview in Prometheus's words and, for a monitor, this gateway's own meters. */
 public final class Metrics {
     public static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 

@@ -52,7 +52,7 @@ public final class Monitor {
     public Monitor(Cluster cluster) {
         this.cluster = cluster;
         this.env = cluster.env();
-        this.roll = new RollReader(env);
+        this.roll = cluster.roll();
         env.execute(() -> {
             env.every(
                     HEAD_PERIOD,

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What one user may see of the cluster: its views and their sources. Only a superuser's has any nodes, leases or
- * hot keys.
+ * What one user may see of the cluster: its views and their sources. Only a monitor's has any nodes, leases or
+ * hot keys, and only a superuser's has the values of those.
  *
  * @param catalog the one whose grants were applied
  * @param atMillis when it was sampled, on the clock of its history
@@ -38,11 +38,11 @@ public record Overview(
 
     static Overview of(Sample sample, Catalog catalog, User user) {
         List<ViewState> views = sample.views().stream()
-                .filter(state -> user.mayRead(catalog, state.view().id()))
+                .filter(state -> user.mayWatch(catalog, state.view().id()))
                 .map(state -> state.seenBy(user, catalog))
                 .toList();
-        List<String> sources = user.sources(catalog);
-        boolean seesAll = user.isSuperuser(catalog);
+        List<String> sources = user.watchedSources(catalog);
+        boolean seesAll = user.isMonitor(catalog);
         return new Overview(
                 catalog,
                 user,
@@ -56,12 +56,17 @@ public record Overview(
                 SinkState.seenBy(sample.sinks(), user, catalog),
                 seesAll ? sample.nodes() : List.of(),
                 seesAll ? sample.leases() : List.of(),
-                seesAll ? sample.hotKeys() : List.of(),
+                sample.hotKeys().stream()
+                        .filter(_ -> seesAll)
+                        .map(key -> user.isSuperuser(catalog)
+                                ? key
+                                : new HotKey(key.table(), key.column(), "", key.rowsPerSecond()))
+                        .toList(),
                 millis -> freshness(sample.history(), views, millis));
     }
 
     public boolean isAdministrator() {
-        return user.isSuperuser(catalog);
+        return user.isMonitor(catalog);
     }
 
     private static List<Freshness> freshness(List<LagHistory.Second> history, List<ViewState> views, long after) {

@@ -17,7 +17,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** {@code freshet.views}, {@code freshet.definitions}, {@code freshet.sources}, {@code freshet.sinks} and {@code freshet.changes}. */
+/** The relations of the schema {@code freshet}. */
 final class FreshetSchema {
     private FreshetSchema() {}
 
@@ -38,7 +38,13 @@ final class FreshetSchema {
                         .column("fill_percent", SqlType.INT4, ViewState::fillPercent)
                         .column("replacement", TEXT, ViewState::replacement)
                         .column("sources", TEXT.array(), state -> state.view().sources())
-                        .costly("definition", TEXT, (catalog, state) -> QueryText.of(state.view(), catalog))
+                        .costly(
+                                "definition",
+                                TEXT,
+                                (catalog, user, state) ->
+                                        user.mayRead(catalog, state.view().relation())
+                                                ? QueryText.of(state.view(), catalog)
+                                                : null)
                         .column("failing", BOOLEAN, ViewState::failing)
                         .column(
                                 "time_zone",
@@ -51,7 +57,7 @@ final class FreshetSchema {
                         .costly(
                                 "consistency",
                                 TEXT,
-                                (catalog, state) -> DeclaredTables.areAmong(
+                                (catalog, _, state) -> DeclaredTables.areAmong(
                                                 catalog, state.view().sources())
                                         ? DeclaredTables.CAUSAL
                                         : "real")
@@ -62,12 +68,19 @@ final class FreshetSchema {
                         .build(),
                 SourceRow.RELATION,
                 SinkState.RELATION,
+                NodeRow.RELATION,
                 ChangeLog.RELATION);
     }
 
     private static CompletableFuture<List<ViewState>> views(Caller caller, Job job) {
         caller.requireOwnDefinitions();
-        return ViewState.fetch(caller.cluster(), job, caller.user().views(caller.catalog()))
+        Catalog catalog = caller.catalog();
+        return ViewState.fetch(
+                        caller.cluster(),
+                        job,
+                        caller.user().isMonitor(catalog)
+                                ? List.copyOf(catalog.views())
+                                : caller.user().views(catalog))
                 .thenApply(states -> states.stream()
                         .map(state ->
                                 state.seenBy(caller.user(), caller.cluster().catalog()))

@@ -68,10 +68,10 @@ public record SinkState(
                 });
     }
 
-    /** Those of the views that the user may read. */
+    /** Those of the views that the user may watch. */
     public static List<SinkState> seenBy(List<SinkState> all, User user, Catalog catalog) {
         return all.stream()
-                .filter(sink -> user.mayRead(catalog, sink.relation))
+                .filter(sink -> user.mayWatch(catalog, sink.relation))
                 .map(sink -> new SinkState(
                         sink.name,
                         sink.relation,

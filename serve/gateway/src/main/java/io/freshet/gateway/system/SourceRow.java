@@ -57,7 +57,7 @@ record SourceRow(
             .build();
 
     private static CompletableFuture<List<SourceRow>> fetch(Caller caller, Job job) {
-        return Futures.all(caller.user().sources(caller.catalog()).stream()
+        return Futures.all(caller.user().watchedSources(caller.catalog()).stream()
                 .map(name -> fetch(caller, job, name))
                 .toList());
     }

@@ -5,6 +5,7 @@ import io.freshet.core.row.RowBuilder;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.auth.User;
 import io.freshet.gateway.catalog.Sheet;
 import io.freshet.gateway.rows.RowSource;
 import io.freshet.plan.Catalog;
@@ -31,6 +32,12 @@ record SystemRelation(String name, List<SqlType> parameters, List<ColumnDef> col
         CompletableFuture<RowSource> open(Caller caller, Job job, List<Datum> arguments, BitSet columns);
     }
 
+    @FunctionalInterface
+    interface Costly<T> {
+        @Nullable
+        Object of(Catalog catalog, User user, T item);
+    }
+
     /** A relation with one row for each item that the lister gives at once. */
     static <T> Builder<T> of(String name, Function<Caller, List<T>> lister) {
         return new Builder<>(name, (caller, _) -> CompletableFuture.completedFuture(lister.apply(caller)));
@@ -49,7 +56,7 @@ record SystemRelation(String name, List<SqlType> parameters, List<ColumnDef> col
         private final List<BiFunction<Caller, T, Datum>> values = new ArrayList<>();
 
         /** By their places, the columns that are computed off the loop. */
-        private final Map<Integer, BiFunction<Catalog, T, Datum>> costly = new HashMap<>();
+        private final Map<Integer, Costly<T>> costly = new HashMap<>();
 
         private Builder(String name, BiFunction<Caller, Job, CompletableFuture<List<T>>> lister) {
             this.name = name;
@@ -68,8 +75,8 @@ record SystemRelation(String name, List<SqlType> parameters, List<ColumnDef> col
         }
 
         /** A column that takes long to compute, from the catalog alone. */
-        Builder<T> costly(String column, SqlType type, BiFunction<Catalog, T, @Nullable Object> value) {
-            costly.put(columns.size(), (catalog, item) -> Sheet.datum(value.apply(catalog, item)));
+        Builder<T> costly(String column, SqlType type, Costly<T> value) {
+            costly.put(columns.size(), value);
             return column(column, type, _ -> null);
         }
 
@@ -100,10 +107,11 @@ record SystemRelation(String name, List<SqlType> parameters, List<ColumnDef> col
                 return CompletableFuture.completedFuture(encoded(rows));
             }
             Catalog catalog = caller.catalog();
+            User user = caller.user();
             return job.offload(() -> {
                 costly.forEach((column, value) -> {
                     for (int i = 0; read.get(column) && i < items.size(); i++) {
-                        rows.get(i)[column] = value.apply(catalog, items.get(i));
+                        rows.get(i)[column] = Sheet.datum(value.of(catalog, user, items.get(i)));
                     }
                 });
                 return encoded(rows);
