@@ -1,5 +1,6 @@
 package io.freshet.plan;
 
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
@@ -50,7 +51,7 @@ public sealed interface Plan {
             case Window w -> new Window(rewrite.apply(w.input), w.partition, w.order, w.calls);
             case Expand e -> new Expand(rewrite.apply(e.input), e.arrays);
             case Recursive r ->
-                new Recursive(rewrite.apply(r.base), rewrite.apply(r.step), r.distinct, r.rounds, r.wanted);
+                new Recursive(rewrite.apply(r.base), rewrite.apply(r.step), r.distinct, r.rounds, r.wanted, r.finite);
         };
     }
 
@@ -80,7 +81,13 @@ public sealed interface Plan {
                                 .toList());
             case Expand e -> new Expand(e.input, all.apply(e.arrays));
             case Recursive r ->
-                new Recursive(r.base, r.step, r.distinct, r.rounds, r.wanted == null ? null : rewrite.apply(r.wanted));
+                new Recursive(
+                        r.base,
+                        r.step,
+                        r.distinct,
+                        r.rounds,
+                        r.wanted == null ? null : rewrite.apply(r.wanted),
+                        r.finite);
             case Plan other -> other;
         };
     }
@@ -298,6 +305,7 @@ public sealed interface Plan {
      * @param rounds null in plans of release 0.1.0. Otherwise the recursion stops after so many rounds, and its rows have
      *     two columns more than the step's: the last of the base row that they stem from, and the first round that gave them.
      * @param wanted null unless a statement's parameters say after how many rounds it may stop
+     * @param finite true if its tables bound its rows, so that it needs no limit of rounds; otherwise null
      */
     @Tag(13)
     record Recursive(
@@ -305,20 +313,47 @@ public sealed interface Plan {
             Plan step,
             boolean distinct,
             @Nullable Long rounds,
-            @Nullable Expr wanted) implements Plan {
+            @Nullable Expr wanted,
+            @Since(7) @Nullable Boolean finite)
+            implements Plan {
         public static final long ALL_ROUNDS = Long.MAX_VALUE;
 
         public Recursive(Plan base, Plan step, boolean distinct, @Nullable Long rounds) {
-            this(base, step, distinct, rounds, null);
+            this(base, step, distinct, rounds, null, null);
+        }
+
+        /** The same, marked as finite if it is a UNION whose step computes no value from the rows of the round before. */
+        public Recursive finiteIfItOnlyCopies() {
+            return distinct && onlyCopies(step) ? new Recursive(base, step, true, rounds, wanted, true) : this;
+        }
+
+        /** Whether this part of a step reads the rows of the round before. */
+        public static boolean recursesIn(Plan part) {
+            return switch (part) {
+                case RecursiveScan _ -> true;
+                case Recursive inner -> recursesIn(inner.base);
+                default -> part.inputs().stream().anyMatch(Recursive::recursesIn);
+            };
+        }
+
+        private static boolean onlyCopies(Plan part) {
+            boolean copies = switch (part) {
+                case Project project ->
+                    project.outputs().stream()
+                            .allMatch(output -> output.children().isEmpty());
+                case Expand _, Recursive _ -> false;
+                default -> true;
+            };
+            return !recursesIn(part) || (copies && part.inputs().stream().allMatch(Recursive::onlyCopies));
         }
 
         /** The same, stopped after this many rounds. That reads no column, and is NULL for no end. */
         public Recursive stoppedAfter(Expr count) {
             if (!(count instanceof Expr.Literal known)) {
-                return new Recursive(base, step, distinct, rounds, count);
+                return new Recursive(base, step, distinct, rounds, count, finite);
             }
             return rounds != null && known.value() instanceof Datum.Word(long most)
-                    ? new Recursive(base, step, distinct, Math.min(most, rounds))
+                    ? new Recursive(base, step, distinct, Math.min(most, rounds), null, finite)
                     : this;
         }
 

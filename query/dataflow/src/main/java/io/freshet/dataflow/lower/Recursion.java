@@ -61,11 +61,10 @@ final class Recursion {
                         new Resolver().operator("+", round, Exprs.int8(1)))),
                 tooDeep,
                 SqlType.INT8);
-        boolean copies = plan.distinct()
+        boolean copies = plan.finite() != null
                 && wanted == null
                 && (rounds == null || rounds == Plan.Recursive.ALL_ROUNDS)
-                && plan.step().types().stream().allMatch(SqlType::hasUniqueEncoding)
-                && onlyCopies(plan.step());
+                && plan.step().types().stream().allMatch(SqlType::hasUniqueEncoding);
         Node fixpoint = graph.add(
                 new Op.Fixpoint(
                         loop, plan.distinct(), copies ? plan.step().types().size() : 0, scan.types()),
@@ -91,17 +90,6 @@ final class Recursion {
                 graph, arrivals, IntStream.range(0, arrivals.width()).boxed().toList());
     }
 
-    /** Whether a step computes no value from the rows of the round before. Its tables then bound the distinct rows. */
-    private static boolean onlyCopies(Plan part) {
-        boolean copies = switch (part) {
-            case Plan.Project project ->
-                project.outputs().stream().allMatch(output -> output.children().isEmpty());
-            case Plan.Expand _, Plan.Recursive _ -> false;
-            default -> true;
-        };
-        return !isRecursive(part) || (copies && part.inputs().stream().allMatch(Recursion::onlyCopies));
-    }
-
     /** The same plan over a recursive scan with one more column, which comes after its own. */
     private static Plan carry(Plan wider, Plan part) {
         return switch (part) {
@@ -122,10 +110,10 @@ final class Recursion {
                         .map(branch -> carry(wider, branch))
                         .toList());
             case Plan.Join join
-            when join.kind() == JoinKind.INNER && isRecursive(join.right()) ->
+            when join.kind() == JoinKind.INNER && Plan.Recursive.recursesIn(join.right()) ->
                 new Plan.Join(join.kind(), join.left(), carry(wider, join.right()), join.condition());
             case Plan.Join join
-            when join.kind() != JoinKind.FULL && !isRecursive(join.right()) -> carryOnLeft(wider, join);
+            when join.kind() != JoinKind.FULL && !Plan.Recursive.recursesIn(join.right()) -> carryOnLeft(wider, join);
             default -> throw SqlException.unsupported("this form of a recursive term");
         };
     }
@@ -140,14 +128,6 @@ final class Recursion {
         List<Expr> outputs = new ArrayList<>(columnsOf(part.types()));
         outputs.add(outputs.remove(column));
         return new Plan.Project(part, outputs);
-    }
-
-    private static boolean isRecursive(Plan part) {
-        return switch (part) {
-            case Plan.RecursiveScan _ -> true;
-            case Plan.Recursive inner -> isRecursive(inner.base());
-            default -> part.inputs().stream().anyMatch(Recursion::isRecursive);
-        };
     }
 
     private static List<Expr> columnsOf(List<SqlType> types) {

@@ -1,6 +1,7 @@
 package io.freshet.sql.rel;
 
 import io.freshet.core.Check;
+import io.freshet.core.ClusterVersion;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
@@ -56,10 +57,14 @@ final class Lowering {
                         Lists.map(window.calls(), call -> call.mapExpressions(this::place)));
             case Step.Expand(Rel input, List<Expr> arrays) ->
                 new Plan.Expand(lower(input), Lists.map(arrays, this::placeArray));
-            case Step.Recursive r ->
-                new Plan.Recursive(lower(r.base()), lower(r.step()), r.distinct(), Plan.Recursive.ALL_ROUNDS)
-                        .stoppedAfter(r.rounds());
+            case Step.Recursive r -> recursion(r).stoppedAfter(r.rounds());
         };
+    }
+
+    private static Plan.Recursive recursion(Step.Recursive r) {
+        Plan.Recursive plan =
+                new Plan.Recursive(lower(r.base()), lower(r.step()), r.distinct(), Plan.Recursive.ALL_ROUNDS);
+        return ClusterVersion.spoken() >= 7 ? plan.finiteIfItOnlyCopies() : plan;
     }
 
     /** Merges two projections when one of them only picks columns, so that no expression grows. A call that acts must not be lost by it. */

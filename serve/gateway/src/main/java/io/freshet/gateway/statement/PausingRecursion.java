@@ -34,7 +34,8 @@ final class PausingRecursion {
                 pausing(resumed(recursion.step()), own),
                 recursion.distinct(),
                 recursion.rounds(),
-                recursion.wanted());
+                recursion.wanted(),
+                null);
         Expr condition = ActingCalls.partsOf(recursion, HostedCalls::acts).stream()
                 .findFirst()
                 .map(any -> when(WAITS, Demands.askingAgain(any, CALL), Exprs.TRUE))
@@ -67,7 +68,12 @@ final class PausingRecursion {
             }
             case Plan.Recursive inner ->
                 new Plan.Recursive(
-                        resumed(inner.base()), inner.step(), inner.distinct(), inner.rounds(), inner.wanted());
+                        resumed(inner.base()),
+                        inner.step(),
+                        inner.distinct(),
+                        inner.rounds(),
+                        inner.wanted(),
+                        inner.finite());
             default -> step.mapInputs(PausingRecursion::resumed);
         };
     }
