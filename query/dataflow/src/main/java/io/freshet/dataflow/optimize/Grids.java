@@ -12,7 +12,9 @@ import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.function.Builtins;
+import io.freshet.expr.geometry.Grid;
 import io.freshet.expr.geometry.Point;
+import io.freshet.expr.value.ArrayValues;
 import io.freshet.plan.JoinKind;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -153,14 +155,17 @@ final class Grids {
                 IntStream.range(0, joined.width()).map(place).boxed().toList());
     }
 
-    /** The rows with two arrays, and then the level and the number of each of their cells. An ERROR is anywhere. */
+    /** The rows with two arrays, and then the level and the number of each of their cells. An ERROR is anywhere, and must meet even a NULL. */
     private Node cellsOf(Node rows, Expr shape, Expr distance) {
         List<Expr> outputs = new ArrayList<>(rows.columns());
         for (String part : List.of(Builtins.GRID_LEVELS, Builtins.GRID_CELLS)) {
             SqlType type = SqlType.INT8.array();
+            Datum besideErrors =
+                    ArrayValues.of(List.of(Datum.of(part.equals(Builtins.GRID_LEVELS) ? Grid.WILD_POINTS : 0)));
+            Expr cells = new Expr.Call(part, List.of(shape, ifNull(distance, NO_DISTANCE, distance)), type);
             outputs.add(unlessFailed(
                     List.of(shape, distance),
-                    new Expr.Call(part, List.of(shape, distance), type),
+                    ifNull(shape, new Expr.Literal(besideErrors, type), cells),
                     new Expr.Call(part, List.of(WILD_POINT, NO_DISTANCE), type)));
         }
         return graph.add(new Op.Expand(List.of(rows.width(), rows.width() + 1)), graph.project(rows, outputs));
@@ -169,18 +174,24 @@ final class Grids {
     /** The rows with each level in which their points have a cell, and its number. */
     private Node inEachLevel(Graph.Extended points, Node levels) {
         Node paired = graph.add(new Op.Join(JoinKind.INNER, List.of()), points.node(), levels);
-        Expr point = paired.column(points.places().getFirst());
-        Expr cell = new Expr.Call(
-                Builtins.GRID_CELL,
-                List.of(
-                        unlessFailed(List.of(point), point, WILD_POINT),
-                        paired.columns().getLast()),
+        Expr written = paired.column(points.places().getFirst());
+        Expr point = unlessFailed(List.of(written), written, WILD_POINT);
+        Expr level = paired.columns().getLast();
+        Expr besideErrors = new Expr.Case(
+                List.of(new Expr.When(
+                        new Expr.Compare(Comparison.EQUAL, level, Exprs.int8(Grid.WILD_SHAPES)), Exprs.int8(0))),
+                Exprs.nullOf(SqlType.INT8),
                 SqlType.INT8);
+        Expr cell = ifNull(point, besideErrors, new Expr.Call(Builtins.GRID_CELL, List.of(point, level), SqlType.INT8));
         Node placed = graph.extend(paired, List.of(cell)).node();
         return graph.filter(
                 placed,
                 List.of(Condition.holds(
                         Exprs.not(new Expr.IsNull(placed.columns().getLast())))));
+    }
+
+    private static Expr ifNull(Expr tested, Expr result, Expr otherwise) {
+        return new Expr.Case(List.of(new Expr.When(new Expr.IsNull(tested), result)), otherwise, otherwise.type());
     }
 
     private static Expr unlessFailed(List<Expr> inputs, Expr result, Expr otherwise) {

@@ -10,8 +10,8 @@ import java.util.OptionalLong;
  * points. A wild point has another, in which all shapes lie too. So a pair that may be near shares exactly one cell.
  */
 public final class Grid {
-    private static final long WILD_SHAPES = Integer.MAX_VALUE;
-    private static final long WILD_POINTS = Integer.MIN_VALUE;
+    public static final long WILD_SHAPES = Integer.MAX_VALUE;
+    public static final long WILD_POINTS = Integer.MIN_VALUE;
 
     /** Beyond this, tests of shapes may overflow. */
     private static final double FARTHEST = 1e100;
