@@ -1,6 +1,10 @@
 package io.freshet.expr.function;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.freshet.core.row.RowFormat;
 import io.freshet.expr.Datum;
+import io.freshet.expr.TypeKind;
 import io.freshet.expr.value.ArrayValues;
 import io.freshet.expr.value.Errors;
 import io.freshet.expr.value.Floats;
@@ -11,6 +15,7 @@ import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Functions without SQL names, for the aggregates and row values that are written in terms of others. */
 public final class AggregateParts {
@@ -31,6 +36,8 @@ public final class AggregateParts {
 
     /** Bytes that sort as a value does, given whether that is descending and whether NULLs come first. */
     public static final String SORT_KEY = "$sort_key";
+
+    private static final byte[] NULL_TEXT = "null".getBytes(UTF_8);
 
     private AggregateParts() {}
 
@@ -59,6 +66,14 @@ public final class AggregateParts {
 
     /** The first argument's elements, with {@code beforeValue} after each separator that a value follows. */
     static Datum jsonList(Arguments a, String separator, String beforeValue) {
+        TypeKind kind = a.type(0).elementType().kind();
+        Datum joined = kind == TypeKind.JSON || kind == TypeKind.JSONB
+                ? joinedDocuments(
+                        a.get(0).bytes(), separator.getBytes(UTF_8), (separator + beforeValue).getBytes(UTF_8))
+                : null;
+        if (joined != null) {
+            return joined;
+        }
         ValueType type = ValueType.of(a.type(0).elementType());
         StringBuilder out = new StringBuilder("[");
         for (Datum element : a.elements(0)) {
@@ -69,6 +84,30 @@ public final class AggregateParts {
             Errors.checkValueSize(out.length());
         }
         return Datum.of(out.append(']').toString());
+    }
+
+    /** Documents are kept as their texts, and an array as a row of its elements. Null if the result may be too long, which counts characters. */
+    private static @Nullable Datum joinedDocuments(byte[] array, byte[] beforeNull, byte[] beforeValue) {
+        ByteArrayList out = new ByteArrayList(array.length + array.length / 8);
+        out.add((byte) '[');
+        for (int at = 0; at < array.length; at = RowFormat.skip(array, at)) {
+            boolean isNull = RowFormat.tag(array, at) == RowFormat.NULL;
+            if (at > 0) {
+                out.addElements(out.size(), isNull ? beforeNull : beforeValue);
+            }
+            if (isNull) {
+                out.addElements(out.size(), NULL_TEXT);
+            } else {
+                out.addElements(
+                        out.size(), array, RowFormat.payloadOffset(array, at), RowFormat.payloadLength(array, at));
+            }
+            if (out.size() > Errors.MAX_VALUE_BYTES) {
+                return null;
+            }
+        }
+        Errors.checkValueSize(out.size());
+        out.add((byte) ']');
+        return Datum.of(out.toByteArray());
     }
 
     private static Datum ratio(Arguments a) {

@@ -69,6 +69,9 @@ public final class Jsonb {
 
     /** Whether the value is sure to be within the limit on depth when it is put in an array. */
     public static boolean canBeNested(Datum value) {
+        if (value.bytes().length < MAX_DEPTH) {
+            return true;
+        }
         int brackets = 0;
         for (byte each : value.bytes()) {
             brackets += each == '[' || each == '{' ? 1 : 0;
