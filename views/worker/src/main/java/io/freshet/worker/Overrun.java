@@ -1,5 +1,6 @@
 package io.freshet.worker;
 
+import io.freshet.controller.protocol.Watch;
 import java.time.Duration;
 
 /**
@@ -55,6 +56,11 @@ final class Overrun {
 
     boolean isOfStores() {
         return storesBehindNanos > 0;
+    }
+
+    /** What its views wait for while it {@linkplain #holds holds}. */
+    String reason(boolean isDrivenByClock) {
+        return isDrivenByClock ? Watch.CLOCK_OVERRUN : isOfStores() ? Watch.STORES_OVERRUN : Watch.OVERRUN;
     }
 
     boolean holds(long nowNanos) {

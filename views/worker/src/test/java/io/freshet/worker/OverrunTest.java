@@ -2,6 +2,7 @@ package io.freshet.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.controller.protocol.Watch;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +25,18 @@ class OverrunTest {
         assertThat(after(10, time -> time / 2)).isTrue();
         assertThat(after(3, time -> 5000 - time)).isTrue();
         assertThat(after(1, _ -> 100)).isFalse();
+    }
+
+    @Test
+    void workThatTheClockCausesSlowsNoWriterWhoeverIsTheLimit() {
+        assertThat(after(10, time -> time / 2)).isTrue();
+        for (boolean storesKeepUp : new boolean[] {true, false}) {
+            millis += 1000;
+            overrun.storesSeen(millis * 1_000_000, storesKeepUp);
+
+            assertThat(overrun.reason(false)).isIn(Watch.OVERRUNS_BY_WRITES);
+            assertThat(Watch.OVERRUNS_BY_WRITES).noneMatch(overrun.reason(true)::startsWith);
+        }
     }
 
     @Test

@@ -26,7 +26,6 @@ import org.slf4j.LoggerFactory;
 public final class Throttle {
     private static final Logger LOG = LoggerFactory.getLogger(Throttle.class);
     private static final Duration TICK = Duration.ofMillis(500);
-    private static final List<String> REASONS = List.of(Watch.OVERRUN, Watch.STORES_OVERRUN);
 
     private record Overrun(ViewDef view, boolean wasMovedOut) {}
 
@@ -71,8 +70,8 @@ public final class Throttle {
         List<Overrun> overrun = new ArrayList<>();
         for (ViewDef view : controller.catalog().views()) {
             String reason = controller.waitingFor(view.id());
-            if (reason != null && REASONS.stream().anyMatch(reason::startsWith)) {
-                overrun.add(new Overrun(view, !REASONS.contains(reason)));
+            if (reason != null && Watch.OVERRUNS_BY_WRITES.stream().anyMatch(reason::startsWith)) {
+                overrun.add(new Overrun(view, !Watch.OVERRUNS_BY_WRITES.contains(reason)));
             }
         }
         if (overrun.isEmpty()) {

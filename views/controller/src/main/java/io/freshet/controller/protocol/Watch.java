@@ -22,6 +22,13 @@ public final class Watch {
     /** The same, where the stores are the limit.  */
     public static final String STORES_OVERRUN = "the view stores, which can't keep up with the writes";
 
+    /** The same, where fewer writes would not help. */
+    public static final String CLOCK_OVERRUN =
+            "its workers, which can't keep up with the rows that change as now() moves";
+
+    /** The reasons for which writers are slowed. */
+    public static final List<String> OVERRUNS_BY_WRITES = List.of(OVERRUN, STORES_OVERRUN);
+
     /** How the reason starts while now() is not the time of the clocks. Such views keep moving, so it is shown whatever their lag. */
     public static final String CLOCKS = "the controller's clocks";
 
