@@ -33,6 +33,7 @@ import io.freshet.dataflow.operator.ThresholdOperator;
 import io.freshet.dataflow.operator.TopKOperator;
 import io.freshet.dataflow.operator.Workspace;
 import io.freshet.dataflow.operator.aggregate.AggregateOperator;
+import io.freshet.dataflow.operator.aggregate.GroupJoinOperator;
 import io.freshet.dataflow.operator.band.BandJoinOperator;
 import io.freshet.dataflow.operator.recursion.FixpointOperator;
 import io.freshet.dataflow.operator.window.WindowOperator;
@@ -164,6 +165,10 @@ final class Circuit {
                 operatorOf(node.input()).addReader(join.input(0));
                 operatorOf(node.inputs().getLast()).addReader(join.input(1));
             }
+            case GroupJoinOperator join -> {
+                operatorOf(node.input()).addReader(join.input(0));
+                operatorOf(node.inputs().getLast()).addReader(join.input(1));
+            }
             case ThresholdOperator threshold -> {
                 thresholds.add(threshold);
                 operatorOf(node.input()).addReader(threshold);
@@ -210,6 +215,7 @@ final class Circuit {
             case Op.Aggregate aggregate ->
                 new AggregateOperator(
                         aggregate, node.input().types(), growing.contains(node.input()), columns, workspace);
+            case Op.GroupJoin join -> new GroupJoinOperator(node, join, columns, workspace);
             case Op.TopK top
             when FirstFewOperator.suits(top) ->
                 new FirstFewOperator(
@@ -232,7 +238,8 @@ final class Circuit {
             case Op.Exchange exchange -> exchange(step, exchange, false, columns);
             case Op.Broadcast _ -> exchange(step, new Op.Exchange(List.of()), true, columns);
             case Op.Sentry sentry -> new SentryOperator(sentry, workspace);
-            case Op.Output output -> new OutputOperator(output, columns, workspace);
+            case Op.Output output ->
+                new OutputOperator(output, NetChanges.reach(output, node.input()), columns, workspace);
         };
     }
 

@@ -71,10 +71,9 @@ final class Explanation {
             case Op.Expand expand -> "Expand " + list(node, expand.arrays());
             case Op.Join join -> describe(join, node);
             case Op.Index index -> index.keys().isEmpty() ? "Keep all rows" : "Index by " + list(node, index.keys());
-            case Op.Aggregate aggregate ->
-                (aggregate.partial() ? "Partly aggregate " : "Aggregate ")
-                        + join(aggregate.folds(), ", ", fold -> text(fold, node.input()))
-                        + by(" by ", node.input(), aggregate.keys());
+            case Op.Aggregate aggregate -> describe(aggregate, node.input());
+            case Op.GroupJoin(Op.Aggregate aggregate, Op.Join join, int side) ->
+                describe(aggregate, node.inputs().get(side)) + ", with " + describe(join, named(node));
             case Op.TopK top -> "First " + Collections.max(top.limits()) + order(node, top.partition(), top.order());
             case Op.Window window -> "Window" + order(node, window.partition(), window.order());
             case Op.Threshold _ -> "Track " + namesOf(node).getLast();
@@ -91,6 +90,20 @@ final class Explanation {
             case Op.Sentry _ -> null;
             case Op.Output _ -> "Output";
         };
+    }
+
+    private String describe(Op.Aggregate aggregate, Node input) {
+        return (aggregate.partial() ? "Partly aggregate " : "Aggregate ")
+                + join(aggregate.folds(), ", ", fold -> text(fold, input))
+                + by(" by ", input, aggregate.keys());
+    }
+
+    /** The join that a fused one stands for, once its columns have names. */
+    private Node named(Node fused) {
+        Node join = fused.unfused();
+        join.inputs().stream().filter(side -> !names.containsKey(side)).forEach(this::name);
+        name(join);
+        return join;
     }
 
     private String describe(Op.Join join, Node node) {
@@ -132,6 +145,10 @@ final class Explanation {
                 aggregate.folds().forEach(fold -> known.add(text(fold, node.input())));
             }
             case Op.Join _ -> known.addAll(namesOf(node.inputs().getLast()));
+            case Op.GroupJoin _ -> {
+                known.clear();
+                known.addAll(namesOf(named(node)));
+            }
             case Op.Lookup lookup -> lookup.added().forEach(_ -> known.add("<view>"));
             case Op.Threshold threshold ->
                 known.add(known.get(threshold.column()) + " "

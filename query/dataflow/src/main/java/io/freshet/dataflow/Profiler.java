@@ -32,9 +32,12 @@ public final class Profiler {
     /** The steps that work for the same views, which are far fewer sets than there are steps. */
     private final Map<BitSet, List<Integer>> stepsByViews = new LinkedHashMap<>();
 
+    /** The same by the views that pay for them. */
+    private final Map<BitSet, List<Integer>> stepsByPayers = new LinkedHashMap<>();
+
     /**
      * Each view's part of a range's state and work, in the order of the views. An operator counts equally toward all the
-     * views that it works for. Its work is its time or, where nothing is timed, the rows that it takes and gives. While none does any, no view has a part.
+     * views that it works for, but for those that only read one of the others. Its work is its time or, where nothing is timed, the rows that it takes and gives. While none does any, no view has a part.
      */
     public record Shares(double[] state, double[] work) {}
 
@@ -49,6 +52,8 @@ public final class Profiler {
                         step.node().inputs().stream().mapToInt(numbers::get).toArray())
                 .toArray(int[][]::new);
         this.views = Stream.generate(BitSet::new).limit(steps.size()).toArray(BitSet[]::new);
+        BitSet[] payers = Stream.generate(BitSet::new).limit(steps.size()).toArray(BitSet[]::new);
+        BitSet results = resultsOfViews();
         for (int step = steps.size() - 1; step >= 0; step--) {
             Audience audience = switch (steps.get(step).node().op()) {
                 case Op.Output output -> output.audience();
@@ -56,11 +61,28 @@ public final class Profiler {
                 default -> Audience.NOBODY;
             };
             audience.viewsByTag().stream().flatMap(List::stream).forEach(views[step]::set);
+            audience.viewsByTag().stream().flatMap(List::stream).forEach(payers[step]::set);
             for (int input : inputs[step]) {
                 views[input].or(views[step]);
+                if (!(steps.get(step).node().op() instanceof Op.Boundary && results.get(input))) {
+                    payers[input].or(payers[step]);
+                }
             }
+            stepsByPayers.computeIfAbsent(payers[step], _ -> new ArrayList<>()).add(step);
             stepsByViews.computeIfAbsent(views[step], _ -> new ArrayList<>()).add(step);
         }
+    }
+
+    /** The steps whose rows are given out, at most with their columns picked. */
+    private BitSet resultsOfViews() {
+        BitSet results = new BitSet();
+        for (int step = inputs.length - 1; step >= 0; step--) {
+            Op op = program.steps().get(step).node().op();
+            if (op instanceof Op.Output || (results.get(step) && op instanceof Op.Project)) {
+                results.set(inputs[step][0]);
+            }
+        }
+        return results;
     }
 
     public Shares shares(Usage usage) {
@@ -73,7 +95,7 @@ public final class Profiler {
         int[] steps = new int[viewIds.size()];
         double[] most = new double[viewIds.size()];
         Arrays.fill(steps, -1);
-        stepsByViews.forEach((sharers, shared) -> shared.stream()
+        stepsByPayers.forEach((sharers, shared) -> shared.stream()
                 .filter(step -> descriptions.get(step).isPresent())
                 .max(Comparator.comparingLong(cost))
                 .ifPresent(step -> {
@@ -183,7 +205,7 @@ public final class Profiler {
 
     private double[] apportion(ToLongFunction<Integer> amount) {
         double[] parts = new double[viewIds.size()];
-        stepsByViews.forEach((sharers, steps) -> {
+        stepsByPayers.forEach((sharers, steps) -> {
             double each = (double) steps.stream().mapToLong(amount).sum() / sharers.cardinality();
             sharers.stream().forEach(view -> parts[view] += each);
         });

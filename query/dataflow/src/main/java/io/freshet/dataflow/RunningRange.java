@@ -228,6 +228,7 @@ final class RunningRange implements RangeDataflow {
     public void save(Tape.Sink sink) {
         Check.that(stepComplete(), "a range was saved in the middle of a step");
         circuit.discardStopped();
+        results.tallyAll();
         store.save(sink);
     }
 

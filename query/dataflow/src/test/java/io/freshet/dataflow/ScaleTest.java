@@ -273,6 +273,21 @@ class ScaleTest {
     }
 
     @Test
+    void aJoinWithAnAggregateKeepsOneEntryForEachKeyUnlessItsRowsAreShared() {
+        String query =
+                "SELECT big.v, x.n FROM s.big JOIN (SELECT k, count(*) AS n FROM s.small GROUP BY k) x ON x.k = big.id";
+        ViewDef view = schema.view("v", query);
+        ViewDef other = schema.view("other", "SELECT big.v FROM s.big JOIN s.small ON small.v = big.id");
+
+        assertThat(Dataflow.compile(List.of(view), List.of(), 1, Map.of()).explain())
+                .noneMatch(line -> line.startsWith("Index"));
+        assertThat(Dataflow.compile(List.of(view, other), List.of(), 1, Map.of())
+                        .explain())
+                .filteredOn(line -> line.equals("Index by big.id"))
+                .hasSize(1);
+    }
+
+    @Test
     void viewsStackThousandsDeep() {
         ViewDef top = schema.view("v0", "SELECT id, v FROM s.big");
         for (int level = 1; level <= 3000; level++) {
@@ -354,6 +369,24 @@ class ScaleTest {
             assertThat(contents.lines(view)).containsExactly(Integer.toString(ROWS - 1));
             assertThat(chunks).isLessThan(FEW_CHUNKS);
         }
+    }
+
+    /** Release 0.4.1 tests every pair, and may be computing the same definition. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "circle(point(0, 0), 1 / small.k) @> point(nullif(big.k, 0), 0)",
+                "circle(point(0, 0), nullif(small.k, 0)) @> point(1 / big.k, 0)",
+                "point(small.k, 0) <-> point(1 / big.k, 0) < nullif(small.k, 0)"
+            })
+    void aShapeOrAPointThatFailsMeetsEvenANull(String condition) {
+        ViewDef view = schema.view("v", "SELECT big.id FROM s.big JOIN s.small ON " + condition);
+        Ranges ranges = start(view, 2, Long.MAX_VALUE);
+        ranges.feed(small, row(1, 1, 0, 0).build());
+        ranges.feed(big, rows(3, _ -> 0));
+        ranges.completeStep(contents);
+
+        assertThat(contents.errorCounts(view).values()).containsExactly(3L);
     }
 
     /** Release 0.4.1 may be computing the same definition, and has the limit. */

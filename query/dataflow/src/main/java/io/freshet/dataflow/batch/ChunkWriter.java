@@ -55,6 +55,11 @@ public final class ChunkWriter {
         }
     }
 
+    /** Has the next two rows go into one chunk. */
+    public void keepTogether() {
+        makeRoom(2);
+    }
+
     /** The place, in the coming chunk, of the row that was started last. */
     public int lastRow() {
         return size - 1;

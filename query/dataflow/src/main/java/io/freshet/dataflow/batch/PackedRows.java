@@ -9,6 +9,8 @@ import java.util.Arrays;
 
 /** Some columns of a chunk as encoded rows, each beginning with a hashed key. The buffers are used again. */
 public final class PackedRows {
+    private static final long HASH_OF_NO_KEY = Hashing.hash(ByteArrays.EMPTY_ARRAY);
+
     private byte[] data = ByteArrays.EMPTY_ARRAY;
     private final int[] starts = new int[Chunk.CAPACITY];
     private final int[] ends = new int[Chunk.CAPACITY];
@@ -30,7 +32,7 @@ public final class PackedRows {
         for (int i = 0; i < keyColumns; i++) {
             chunk.vector(columns[i]).encode(data, ends, size);
         }
-        hashKeys(size);
+        hashKeys(size, keyColumns);
         for (int i = keyColumns; i < columns.length; i++) {
             chunk.vector(columns[i]).encode(data, ends, size);
         }
@@ -56,7 +58,12 @@ public final class PackedRows {
         }
     }
 
-    private void hashKeys(int size) {
+    private void hashKeys(int size, int keyColumns) {
+        if (keyColumns == 0) {
+            Arrays.fill(keyLengths, 0, size, 0);
+            Arrays.fill(hashes, 0, size, HASH_OF_NO_KEY);
+            return;
+        }
         for (int row = 0; row < size; row++) {
             keyLengths[row] = length(row);
             hashes[row] = Hashing.hash(data, starts[row], keyLengths[row]);

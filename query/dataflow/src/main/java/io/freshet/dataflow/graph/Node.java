@@ -4,11 +4,14 @@ import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.read.Conditions;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** An operation on other nodes, with what is known of its result. Two nodes are equal only if they are the same. */
 public final class Node {
@@ -24,11 +27,26 @@ public final class Node {
         this.id = id;
         this.op = op;
         this.inputs = inputs;
-        this.types = Facts.types(op, inputs);
+        Node facts = unfused(op, inputs);
+        this.types = facts == null ? Facts.types(op, inputs) : facts.types;
         boolean exchanges = op instanceof Op.Exchange || op instanceof Op.Broadcast;
         this.stage = inputs.stream().mapToInt(Node::stage).max().orElse(0) + (exchanges ? 1 : 0);
-        this.failing = Facts.failingColumns(op, inputs);
-        this.uniqueKeys = Facts.uniqueKeys(op, inputs);
+        this.failing = facts == null ? Facts.failingColumns(op, inputs) : facts.failing;
+        this.uniqueKeys = facts == null ? Facts.uniqueKeys(op, inputs) : facts.uniqueKeys;
+    }
+
+    /** This node or, for a {@link Op.GroupJoin}, a join over an aggregate that give the same. No graph has those two. */
+    public Node unfused() {
+        return Objects.requireNonNullElse(unfused(op, inputs), this);
+    }
+
+    private static @Nullable Node unfused(Op op, List<Node> inputs) {
+        if (!(op instanceof Op.GroupJoin(Op.Aggregate aggregate, Op.Join join, int side))) {
+            return null;
+        }
+        List<Node> sides = new ArrayList<>(inputs);
+        sides.set(side, new Node(-1, aggregate, List.of(inputs.get(side))));
+        return new Node(-1, join, sides);
     }
 
     public int id() {

@@ -60,6 +60,13 @@ public sealed interface Op {
     record Aggregate(List<Integer> keys, List<Fold> folds, boolean partial) implements Op {}
 
     /**
+     * An inner or left join of an aggregate, on all its keys, with rows that are unique on theirs.
+     *
+     * @param side which of the join's sides the aggregate is. The input there is the aggregate's.
+     */
+    record GroupJoin(Aggregate aggregate, Join join, int side) implements Op {}
+
+    /**
      * The first rows of each partition.
      *
      * @param limits the number of rows for each tag, or one number if there is no tag

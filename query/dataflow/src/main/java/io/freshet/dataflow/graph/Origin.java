@@ -20,6 +20,7 @@ public record Origin(TableDef table, int column) {
             if (at.op() instanceof Op.Source(Plan.TableScan scan)) {
                 return Optional.of(new Origin(scan.table(), place));
             }
+            at = at.unfused();
             place = placeAmongInputs(at.op(), place);
             Node next = null;
             for (int side = 0; side < at.inputs().size() && next == null && place >= 0; side++) {

@@ -1,22 +1,27 @@
 package io.freshet.dataflow.operator;
 
+import io.freshet.core.Bytes;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.ChunkWriter;
+import io.freshet.dataflow.batch.Layout;
 import io.freshet.dataflow.batch.PackedRows;
+import io.freshet.dataflow.batch.Packing;
 import io.freshet.dataflow.batch.Scratch;
+import io.freshet.dataflow.batch.Sieve;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.dataflow.state.StateStore;
 import io.freshet.dataflow.state.Touched;
 import io.freshet.expr.SqlType;
-import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import io.freshet.plan.SortKey;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A {@link TopKOperator top-k} whose k is small: d(top(A)) = top(A + dA) − top(A). The shown rows are among their partition's {@link Heads head}, so
@@ -24,31 +29,50 @@ import java.util.function.IntConsumer;
  */
 public final class FirstFewOperator extends HoldingOperator {
     private static final int MOST_SHOWN = 32;
-    private static final int LIMIT = Heads.WORDS;
-    private static final int DIRTY = LIMIT + 1;
+    private static final int DIRTY = Heads.WORDS;
 
     private final int tagColumn;
     private final int[] limits;
-    private final TopRows shape;
+    private final boolean numbered;
+    private final Sieve sieve;
+
+    /** The partition's columns, and then those of a stored row. */
+    private final Packing packing;
+
+    private final Layout layout;
+    private final EncodedOrder order;
     private final Consumer<Chunk> target;
     private final KeyedTable partitions;
     private final Heads heads;
     private final Touched dirty;
     private final IntConsumer touch = this::touch;
-    private final ByteArrayList key = new ByteArrayList();
-    private final RowBuilder cells = new RowBuilder();
     private final Shown before = new Shown();
     private final Shown after = new Shown();
 
     /** {@code onlyGrows} says that no row of the input is ever taken back. */
     public FirstFewOperator(
             Op.TopK top, List<SqlType> inputTypes, boolean onlyGrows, Columns columns, Workspace workspace) {
+        int[] given = TopRows.storedOf(top, columns);
+        List<SortKey> keys = RowOrder.keysOf(inputTypes, given, top.partition(), top.order(), top.ties()).stream()
+                .filter(key -> !top.partition().contains(key.column()))
+                .toList();
+        List<Integer> stored = Stream.concat(
+                        IntStream.of(given).boxed(), keys.stream().map(SortKey::column))
+                .filter(column -> !top.partition().contains(column))
+                .distinct()
+                .toList();
+        int[] packed = Columns.toArray(
+                Stream.concat(top.partition().stream(), stored.stream()).toList());
         this.tagColumn = top.tagColumn();
         this.limits = top.limits().stream().mapToInt(Long::intValue).toArray();
-        this.shape = TopRows.of(top, inputTypes, columns);
+        this.numbered = TopRows.isNumbered(top, columns);
+        this.sieve = new Sieve(columns.input());
+        this.packing = new Packing(packed, top.partition().size());
+        this.layout = TopRows.layoutOf(top, IntStream.of(packed), columns);
+        this.order = new EncodedOrder(inputTypes, stored, keys);
         this.target = workspace.checked(this::emit);
         this.partitions = workspace.store().table(DIRTY + 1);
-        this.heads = new Heads(partitions, !onlyGrows, workspace.store());
+        this.heads = new Heads(partitions, order, !onlyGrows, workspace.store());
         this.dirty = new Touched(partitions, DIRTY, workspace.store());
     }
 
@@ -59,22 +83,26 @@ public final class FirstFewOperator extends HoldingOperator {
     @Override
     public void accept(Chunk changes) {
         try (Scratch scratch = Scratch.take()) {
-            Chunk chunk = shape.sieve().apply(changes, scratch);
-            PackedRows keys = shape.partition().pack(chunk, scratch);
+            Chunk chunk = sieve.apply(changes, scratch);
+            PackedRows rows = packing.pack(chunk, scratch);
             int[] entries = scratch.entries;
             partitions.makeRoom();
-            partitions.prefetch(keys.hashes(), chunk.size());
+            partitions.prefetch(rows.hashes(), chunk.size());
             for (int row = 0; row < chunk.size(); row++) {
-                entries[row] = partitions.findOrAdd(keys.data(), keys.start(row), keys.keyLength(row), keys.hash(row));
+                entries[row] = row > 0 && rows.sameKey(row - 1, row)
+                        ? entries[row - 1]
+                        : partitions.findOrAdd(rows.data(), rows.start(row), rows.keyLength(row), rows.hash(row));
             }
             heads.prefetch(entries, chunk.size());
             for (int row = 0; row < chunk.size(); row++) {
-                shape.order().write(0, chunk, row, key);
-                if (!heads.addToTail(entries[row], key, chunk.diffs()[row])) {
-                    int limit = limits[Recipients.tagOf(chunk, tagColumn, row)];
-                    partitions.setWord(entries[row], LIMIT, limit);
-                    heads.addToHead(entries[row], key, chunk.diffs()[row], limit, touch);
-                }
+                heads.add(
+                        entries[row],
+                        rows.data(),
+                        rows.start(row) + rows.keyLength(row),
+                        rows.length(row) - rows.keyLength(row),
+                        chunk.diffs()[row],
+                        limits[Recipients.tagOf(chunk, tagColumn, row)],
+                        touch);
             }
         }
     }
@@ -85,21 +113,20 @@ public final class FirstFewOperator extends HoldingOperator {
             return;
         }
         try (Scratch scratch = Scratch.take()) {
-            ChunkWriter output = scratch.writer(shape.layout(), target);
+            ChunkWriter output = scratch.writer(layout, target);
             for (int partition = dirty.take(); partition != StateStore.NONE; partition = dirty.take()) {
-                int limit = (int) partitions.word(partition, LIMIT);
-                heads.refill(partition, limit);
-                heads.copyFirst(partition, limit, cells.clear());
-                if (heads.isEmpty(partition)) {
-                    partitions.remove(partition);
-                }
-                before.read(dirty.noteData(), dirty.noteStart(), limit);
-                after.read(cells.data(), 0, limit);
-                if (shape.numbered()) {
-                    writeByPlace(output);
+                int limit = heads.limit(partition);
+                heads.refill(partition);
+                before.read(dirty.noteData(), dirty.noteStart(), dirty.noteEnd(), limit);
+                after.read(heads.page(), heads.start(), heads.endOfFirst(limit), limit);
+                if (numbered || limit == 1) {
+                    writeByPlace(partition, output);
                 } else {
-                    before.writeThoseNotIn(after, -1, output);
-                    after.writeThoseNotIn(before, 1, output);
+                    writeMissing(partition, before, after, -1, output);
+                    writeMissing(partition, after, before, 1, output);
+                }
+                if (after.size == 0) {
+                    partitions.remove(partition);
                 }
             }
             output.flush();
@@ -108,64 +135,83 @@ public final class FirstFewOperator extends HoldingOperator {
 
     private void touch(int partition) {
         if (!dirty.has(partition)) {
-            heads.copyFirst(partition, (int) partitions.word(partition, LIMIT), dirty.notes());
+            dirty.notes()
+                    .addEncoded(heads.page(), heads.start(), heads.endOfFirst(heads.limit(partition)) - heads.start());
             dirty.add(partition);
         }
     }
 
-    private void writeByPlace(ChunkWriter output) {
+    private void writeByPlace(int partition, ChunkWriter output) {
         for (int place = 0; place < Math.max(before.size, after.size); place++) {
-            if (place >= before.size || place >= after.size || before.compare(place, after, place) != 0) {
+            if (place >= before.size || place >= after.size || !before.isSame(place, after, place)) {
+                output.keepTogether();
                 if (place < before.size) {
-                    before.write(place, -1, output).addWord(place + 1L);
+                    write(partition, before, place, -1, output);
                 }
                 if (place < after.size) {
-                    after.write(place, 1, output).addWord(place + 1L);
+                    write(partition, after, place, 1, output);
                 }
             }
         }
     }
 
-    /** Where the keys of a partition's shown rows lie, one for each copy. */
+    /** Writes the rows that the others lack. */
+    private void writeMissing(int partition, Shown rows, Shown others, long diff, ChunkWriter output) {
+        for (int place = 0, other = 0; place < rows.size; ) {
+            int sign = other == others.size
+                    ? -1
+                    : rows.isSame(place, others, other)
+                            ? 0
+                            : order.compare(
+                                    rows.data,
+                                    rows.cells[place],
+                                    others.data,
+                                    others.start(other),
+                                    others.length(other));
+            if (sign < 0) {
+                write(partition, rows, place, diff, output);
+            }
+            place += sign <= 0 ? 1 : 0;
+            other += sign >= 0 ? 1 : 0;
+        }
+    }
+
+    private void write(int partition, Shown rows, int place, long diff, ChunkWriter output) {
+        RowBuilder row = output.addRow(diff);
+        partitions.appendKey(partition, row);
+        row.addEncoded(rows.data, rows.start(place), rows.length(place));
+        if (numbered) {
+            row.addWord(place + 1L);
+        }
+    }
+
+    /** Where the cells of a partition's shown rows lie, one for each copy. */
     private static final class Shown {
-        private final int[] starts = new int[MOST_SHOWN];
-        private final int[] ends = new int[MOST_SHOWN];
+        private final int[] cells = new int[MOST_SHOWN];
         private byte[] data = ByteArrays.EMPTY_ARRAY;
         private int size;
 
-        void read(byte[] cells, int at, int limit) {
-            data = cells;
+        void read(byte[] head, int start, int end, int limit) {
+            data = head;
             size = 0;
-            for (int cell = RowFormat.payloadOffset(cells, at), end = RowFormat.skip(cells, at); cell < end; ) {
-                long copies = RowFormat.word(cells, cell);
-                int key = RowFormat.payloadOffset(cells, RowFormat.skip(cells, cell));
-                cell = Heads.after(cells, cell);
-                for (; copies > 0 && size < limit; copies--) {
-                    starts[size] = key;
-                    ends[size++] = cell;
+            for (int cell = start; cell < end; cell = Heads.after(head, cell, end)) {
+                for (long copies = Heads.countOf(head, cell, end); copies > 0 && size < limit; copies--) {
+                    cells[size++] = cell;
                 }
             }
         }
 
-        int compare(int place, Shown other, int otherPlace) {
-            return Arrays.compareUnsigned(
-                    data, starts[place], ends[place], other.data, other.starts[otherPlace], other.ends[otherPlace]);
+        int start(int place) {
+            return RowFormat.payloadOffset(data, cells[place]);
         }
 
-        void writeThoseNotIn(Shown other, long diff, ChunkWriter output) {
-            for (int place = 0, otherPlace = 0; place < size; ) {
-                int order = otherPlace < other.size ? compare(place, other, otherPlace) : -1;
-                if (order < 0) {
-                    write(place, diff, output);
-                }
-                place += order <= 0 ? 1 : 0;
-                otherPlace += order >= 0 ? 1 : 0;
-            }
+        int length(int place) {
+            return RowFormat.payloadLength(data, cells[place]);
         }
 
-        RowBuilder write(int place, long diff, ChunkWriter output) {
-            int length = TreeKeys.rowLengthBefore(data, ends[place]);
-            return output.addRow(diff).addEncoded(data, ends[place] - Integer.BYTES - length, length);
+        boolean isSame(int place, Shown other, int otherPlace) {
+            return length(place) == other.length(otherPlace)
+                    && Bytes.equal(data, start(place), other.data, other.start(otherPlace), length(place));
         }
     }
 }

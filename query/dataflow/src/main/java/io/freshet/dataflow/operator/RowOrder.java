@@ -16,7 +16,7 @@ import java.util.List;
  */
 public final class RowOrder {
     /** After every byte that a value's sort key can start with. */
-    private static final byte ERROR_RANK = 3;
+    static final byte ERROR_RANK = 3;
 
     private final int[] stored;
     private final int[] columns;
@@ -25,6 +25,15 @@ public final class RowOrder {
 
     /** An order whose keys end with the {@code stored} columns. */
     public RowOrder(List<SqlType> types, int[] stored, List<Integer> partition, List<SortKey> order, boolean ties) {
+        List<SortKey> keys = keysOf(types, stored, partition, order, ties);
+        this.stored = stored;
+        this.columns = keys.stream().mapToInt(SortKey::column).toArray();
+        this.orders = ordersOf(keys, types);
+    }
+
+    /** The order, and the columns that break its ties. */
+    static List<SortKey> keysOf(
+            List<SqlType> types, int[] stored, List<Integer> partition, List<SortKey> order, boolean ties) {
         List<SortKey> keys = new ArrayList<>(order);
         for (int column : stored) {
             boolean decided = partition.contains(column) || order.stream().anyMatch(key -> key.column() == column);
@@ -32,9 +41,11 @@ public final class RowOrder {
                 keys.add(SortKey.ascending(column));
             }
         }
-        this.stored = stored;
-        this.columns = keys.stream().mapToInt(SortKey::column).toArray();
-        this.orders = keys.stream()
+        return keys;
+    }
+
+    static ValueOrder[] ordersOf(List<SortKey> keys, List<SqlType> types) {
+        return keys.stream()
                 .map(key -> ValueOrder.of(types.get(key.column()), key.descending(), key.nullsFirst()))
                 .toArray(ValueOrder[]::new);
     }

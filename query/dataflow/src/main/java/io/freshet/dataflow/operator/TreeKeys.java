@@ -26,15 +26,6 @@ public final class TreeKeys {
         return key;
     }
 
-    static void setGroup(ByteArrayList key, int group) {
-        INTS.set(key.elements(), 0, group);
-    }
-
-    /** The length of the row that a key ends with, given where the key ends. */
-    static int rowLengthBefore(byte[] data, int end) {
-        return (int) INTS.get(data, end - Integer.BYTES);
-    }
-
     public static void appendRow(ByteArrayList key, byte[] row, int offset, int length) {
         key.addElements(key.size(), row, offset, length);
         appendInt(key, length);

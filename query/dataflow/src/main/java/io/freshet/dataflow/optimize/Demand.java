@@ -53,6 +53,11 @@ final class Demand {
                 live.get(aggregate.keys().size(), node.width()).stream()
                         .forEach(fold -> aggregate.folds().get(fold).columns().forEach(read::set));
             }
+            case Op.GroupJoin fused -> {
+                Node join = node.unfused();
+                BitSet joined = of(join, live, side);
+                return side == fused.side() ? of(join.inputs().get(side), joined, 0) : joined;
+            }
             case Op.TopK top -> {
                 read.set(0, top.ties() ? width : 0);
                 top.partition().forEach(read::set);

@@ -50,6 +50,8 @@ public final class Optimizer {
         List<Node> placed = Graph.rewrite(
                 Stream.concat(outputs.stream(), sentries.stream()).toList(),
                 new Distribution(graph, estimates, ranges, techniques)::place);
-        return Program.of(Chains.cut(graph, placed), estimates);
+        return Program.of(
+                Chains.cut(graph, techniques.contains(Technique.GROUP_JOINS) ? GroupJoins.fuse(graph, placed) : placed),
+                estimates);
     }
 }

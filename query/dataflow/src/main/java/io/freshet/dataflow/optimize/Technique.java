@@ -7,5 +7,7 @@ public enum Technique {
     /** Joins that need a relation by the same key store it once. */
     SHARED_INDEXES,
     /** Rows are aggregated before they are joined or exchanged. */
-    EARLY_AGGREGATION
+    EARLY_AGGREGATION,
+    /** An aggregate's groups hold the rows that they are joined with. */
+    GROUP_JOINS
 }

@@ -13,9 +13,15 @@ final class PagedBlobs implements Blobs, Tape.Part {
 
     @Override
     public int add(byte[] bytes, int offset, int length) {
+        int blob = allocate(length);
+        arena.putBytes(blob, Integer.BYTES, bytes, offset, length);
+        return blob;
+    }
+
+    @Override
+    public int allocate(int length) {
         int blob = arena.allocate(Integer.BYTES + length);
         arena.putInt(blob, 0, length);
-        arena.putBytes(blob, Integer.BYTES, bytes, offset, length);
         size++;
         return blob;
     }

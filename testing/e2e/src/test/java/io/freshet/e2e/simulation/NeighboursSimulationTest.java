@@ -92,6 +92,26 @@ class NeighboursSimulationTest {
         assertThat(market.slowedBy("listing")).containsExactly("sellers");
     }
 
+    @Test
+    void theCostliestOperatorIsNamedToThoseWhoMaySeeThePlan() {
+        Market market = new Market(3);
+        market.sql.run("CREATE ROLE stranger");
+        market.sql.run("GRANT SELECT ON totals TO stranger");
+        String costliest = "SELECT costliest_operator FROM freshet.views WHERE name = 'totals'";
+        for (int commit = 0; commit < 40; commit++) {
+            market.raisePrice();
+            market.sim.runFor(ofMillis(100));
+        }
+
+        for (String gateway : market.sim.config().names(Role.GATEWAY)) {
+            market.scenario.await(
+                    market.sql.named(gateway).cluster().controller().load());
+        }
+
+        assertThat(market.sql.run(costliest)).isNotBlank();
+        assertThat(market.sql.run("SET ROLE stranger; " + costliest)).isNull();
+    }
+
     private static final class Market {
         final Scenario scenario;
         final Simulation sim;

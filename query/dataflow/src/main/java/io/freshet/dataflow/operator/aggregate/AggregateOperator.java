@@ -20,6 +20,7 @@ import io.freshet.expr.SqlType;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -37,6 +38,7 @@ public final class AggregateOperator extends HoldingOperator {
     /** The note of a group that existed is a NULL, which tells it from one that didn't, and its old results. */
     private final Touched touched;
 
+    private final IntConsumer note = this::note;
     private final RowBuilder newResults = new RowBuilder();
 
     /** {@code onlyGrows} says that no row of the input is ever taken back. */
@@ -68,17 +70,8 @@ public final class AggregateOperator extends HoldingOperator {
                 return;
             }
             PackedRows keys = packing.pack(chunk, scratch);
-            int[] groupOfRow = scratch.entries;
-            table.makeRoom();
-            table.prefetch(keys.hashes(), chunk.size());
-            for (int row = 0; row < chunk.size(); row++) {
-                int group = table.findOrAdd(keys.data(), keys.start(row), keys.keyLength(row), keys.hash(row));
-                if (!touched.has(group)) {
-                    touch(group);
-                }
-                groupOfRow[row] = group;
-            }
-            groups.add(groupOfRow, chunk);
+            groups.find(keys, chunk.size(), scratch.entries, touched, note);
+            groups.add(scratch.entries, chunk);
         }
     }
 
@@ -96,11 +89,10 @@ public final class AggregateOperator extends HoldingOperator {
         }
     }
 
-    private void touch(int group) {
+    private void note(int group) {
         if (table.word(group, Groups.ROWS) != 0) {
             groups.appendResults(group, touched.notes().addNull());
         }
-        touched.add(group);
     }
 
     private void settle(ChunkWriter output, int group, byte[] oldResults, int oldStart, int oldEnd) {
@@ -112,6 +104,7 @@ public final class AggregateOperator extends HoldingOperator {
         boolean unchanged = existed
                 && exists
                 && Arrays.equals(oldResults, oldStart, oldEnd, newResults.data(), 0, newResults.length());
+        output.keepTogether();
         if (existed && !unchanged) {
             write(output, group, -1, oldResults, oldStart, oldEnd);
         }

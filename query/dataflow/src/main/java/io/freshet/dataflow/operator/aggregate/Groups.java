@@ -2,14 +2,17 @@ package io.freshet.dataflow.operator.aggregate;
 
 import io.freshet.core.row.RowBuilder;
 import io.freshet.dataflow.batch.Chunk;
+import io.freshet.dataflow.batch.PackedRows;
 import io.freshet.dataflow.graph.Fold;
 import io.freshet.dataflow.operator.Columns;
 import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.dataflow.state.StateStore;
+import io.freshet.dataflow.state.Touched;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.value.ValueOrder;
 import io.freshet.plan.SortKey;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The groups of one aggregation and their accumulators. Folds that can share an accumulator, like min and max, do. */
@@ -51,12 +54,17 @@ public final class Groups {
     private final @Nullable Argument[] sources;
 
     public Groups(List<Fold> folds, List<SqlType> types, boolean onlyGrows, StateStore store) {
+        this(folds, types, onlyGrows, 0, store);
+    }
+
+    /** Each entry has so many words after {@link #DIRTY} for its owner. */
+    Groups(List<Fold> folds, List<SqlType> types, boolean onlyGrows, int ownWords, StateStore store) {
         List<Need> needs = folds.stream()
                 .filter(fold -> !fold.countsRows())
                 .map(fold -> need(fold, types, onlyGrows))
                 .distinct()
                 .toList();
-        int slot = DIRTY + 1;
+        int slot = DIRTY + 1 + ownWords;
         this.table = store.table(
                 slot + needs.stream().mapToInt(need -> need.method.words).sum());
         this.folds = folds.toArray(Fold[]::new);
@@ -77,6 +85,24 @@ public final class Groups {
 
     public KeyedTable table() {
         return table;
+    }
+
+    /** Finds or adds the group of each row's key. One that is new to {@code touched} is added to it, once {@code note} has seen it. */
+    void find(PackedRows keys, int size, int[] groups, Touched touched, IntConsumer note) {
+        table.makeRoom();
+        table.prefetch(keys.hashes(), size);
+        for (int row = 0; row < size; row++) {
+            if (row > 0 && keys.sameKey(row - 1, row)) {
+                groups[row] = groups[row - 1];
+                continue;
+            }
+            int group = table.findOrAdd(keys.data(), keys.start(row), keys.keyLength(row), keys.hash(row));
+            if (!touched.has(group)) {
+                note.accept(group);
+                touched.add(group);
+            }
+            groups[row] = group;
+        }
     }
 
     /** Adds each row of the chunk to the group that is given for it. */
