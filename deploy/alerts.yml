@@ -141,3 +141,11 @@ groups:
         annotations:
           summary: "{{ $labels.node }} refused a delta that didn't fit its view"
           description: "No client saw it, and the view is recomputed. It is a bug: report it with that node's log."
+
+      - alert: FreshetBackupTooOld
+        expr: time() - max by (job) (freshet_last_backup_timestamp_seconds) > 26 * 3600
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "No backup has been finished for over 26 hours"
+          description: "See why freshet backup fails, or schedule it with --every."

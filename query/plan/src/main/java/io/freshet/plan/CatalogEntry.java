@@ -92,6 +92,9 @@ public sealed interface CatalogEntry
         @Tag(201)
         @Since(7)
         ROLLUP,
+        @Tag(250)
+        @Since(7)
+        BACKUPS,
         @Tag(33)
         CONTESTED,
         @Tag(40)

@@ -400,6 +400,32 @@ public sealed interface Property extends CatalogEntry {
         }
     }
 
+    /**
+     * The cluster's backups.
+     *
+     * @param series a random number that tells them from those of a cluster that was founded again from the same file
+     * @param lastSecond when the latest had been read back, by the clock of the machine that took it, or 0
+     */
+    @Tag(250)
+    @Since(Backups.SINCE)
+    record Backups(long series, long lastSecond) implements Property {
+        public static final int SINCE = 7;
+
+        public static Optional<Backups> in(Catalog catalog) {
+            return Optional.ofNullable((Backups) catalog.property(Kind.BACKUPS, 0, ""));
+        }
+
+        @Override
+        public long object() {
+            return CatalogObject.DATABASE.id();
+        }
+
+        @Override
+        public Key key() {
+            return new Key(Kind.BACKUPS, 0);
+        }
+    }
+
     /** 64 of the bits that stand for the names which views have had. */
     @Tag(27)
     record FormerNames(int word, long bits) implements Property {

@@ -16,12 +16,18 @@ import io.freshet.runtime.real.FileTrees;
 import io.freshet.servers.PostgresPrograms;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -191,6 +197,25 @@ public final class TestCluster implements AutoCloseable {
     public void growGatewaysTo(int count) throws IOException {
         freshet("apply", "--gateways=" + count).succeeded();
         local = LocalCluster.open(dir);
+    }
+
+    /** The sum of a gateway's series whose names start so. */
+    public long metric(int gateway, String name) {
+        byte[] login = URI.create(url()).getUserInfo().getBytes(StandardCharsets.UTF_8);
+        URI metrics = URI.create("http://127.0.0.1:"
+                + status("gateway-" + gateway).path("http_port").asInt() + "/metrics");
+        HttpRequest request = HttpRequest.newBuilder(metrics)
+                .header("Authorization", "Basic " + Base64.getEncoder().encodeToString(login))
+                .build();
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            return http.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                    .join()
+                    .body()
+                    .lines()
+                    .filter(line -> line.startsWith(name))
+                    .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                    .sum();
+        }
     }
 
     public void kill(String node) {

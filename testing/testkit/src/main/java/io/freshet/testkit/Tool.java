@@ -16,7 +16,9 @@ public enum Tool {
     CLIENTS_PYTHON("python3"),
     RUBY("ruby"),
     CHROMIUM("chromium"),
-    PROMTOOL("promtool");
+    PROMTOOL("promtool"),
+    /** SeaweedFS, an S3 server. */
+    WEED("weed");
 
     private final String usualName;
 

@@ -112,7 +112,11 @@ public record ClusterConfig(
 
     /** Reads a cluster file. The exception's message is one line that says what is wrong with it. */
     public static ClusterConfig load(Path file) throws IOException {
-        byte[] content = Files.readAllBytes(file);
+        return parse(Files.readAllBytes(file), file.toString());
+    }
+
+    /** The same, for the content of a file of this name. */
+    public static ClusterConfig parse(byte[] content, String file) throws IOException {
         try {
             ClusterConfig config = json().readValue(content, ClusterConfig.class);
             if (config == null) {
@@ -153,7 +157,11 @@ public record ClusterConfig(
 
     /** Replaces the file atomically and durably. Only its owner can read it, because it holds the secret. */
     public void save(Path file) throws IOException {
-        Durably.writePrivately(file, json().writeValueAsBytes(this));
+        Durably.writePrivately(file, toJson());
+    }
+
+    public byte[] toJson() throws IOException {
+        return json().writeValueAsBytes(this);
     }
 
     /**

@@ -24,6 +24,7 @@ import io.freshet.runtime.real.FileTrees;
 import io.freshet.source.Operation;
 import io.freshet.source.SourceWriter;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a backup of a running cluster. */
@@ -55,14 +57,13 @@ public final class Backup {
         BackupFolder named = new BackupFolder(to);
         named.checkFree();
         try (Admin admin = new Admin(cluster.config())) {
-            Set<String> answering = admin.statuses().keySet();
-            require(!answering.isEmpty(), "the cluster isn't running: start it, or copy its whole folder");
-            requireRestored(cluster, answering);
+            requireRunning(cluster, admin);
             try (UnfinishedMark mark = named.claim()) {
                 BackupFolder backup = new BackupFolder(to.toRealPath());
                 try {
                     Summary summary = write(cluster, admin, backup);
                     mark.finish();
+                    Series.noteBackup(admin);
                     return summary;
                 } catch (IOException | RuntimeException e) {
                     mark.discard();
@@ -70,6 +71,40 @@ public final class Backup {
                 }
             }
         }
+    }
+
+    /** The series that the running cluster's next backup will be of. */
+    public static Series seriesOf(LocalCluster cluster) throws IOException {
+        try (Admin admin = new Admin(cluster.config())) {
+            requireRunning(cluster, admin);
+            return Series.of(admin);
+        }
+    }
+
+    /** Writes a new backup to object storage, and reads it back. One that fails or is interrupted is never listed. */
+    public static Summary take(LocalCluster cluster, BucketBackup to) throws IOException {
+        try (Admin admin = new Admin(cluster.config())) {
+            requireRunning(cluster, admin);
+            Summary summary;
+            try {
+                summary = write(cluster, admin, to);
+            } catch (IOException | RuntimeException e) {
+                try {
+                    to.delete();
+                } catch (IOException also) {
+                    e.addSuppressed(also);
+                }
+                throw e;
+            }
+            Series.noteBackup(admin);
+            return summary;
+        }
+    }
+
+    private static void requireRunning(LocalCluster cluster, Admin admin) throws IOException {
+        Set<String> answering = admin.statuses().keySet();
+        require(!answering.isEmpty(), "the cluster isn't running: start it, or copy its whole folder");
+        requireRestored(cluster, answering);
     }
 
     /**
@@ -94,33 +129,42 @@ public final class Backup {
         }
     }
 
-    private static Summary write(LocalCluster cluster, Admin admin, BackupFolder backup) throws IOException {
+    private static Summary write(LocalCluster cluster, Admin admin, BackupFiles backup) throws IOException {
         Manifest manifest = findMoment(admin);
         ClusterConfig config = withSourcesOf(manifest, admin.config());
-        long rows = 0;
+        AtomicLong rows = new AtomicLong();
+        List<SideBySide.Task> tasks = new ArrayList<>();
         for (String source : config.sources()) {
-            rows += dump(admin, source, manifest, backup);
+            tasks.add(() -> rows.addAndGet(dump(admin, source, manifest, backup)));
         }
         for (SourceDef source : SavedLogs.sourcesIn(manifest)) {
-            rows += SavedLogs.save(admin.env(), source, backup);
+            tasks.add(() -> rows.addAndGet(SavedLogs.save(admin.env(), source, backup)));
         }
+        SideBySide.run(tasks);
         List<Integer> skipped = new ArrayList<>();
         for (int shard : config.shardMap().shards()) {
             // Views can be computed again, so a backup does without a shard whose voters are not at hand.
-            if (cluster.isRunning() && cluster.holds(config.storeVoters(shard))) {
+            if (backup instanceof BackupFolder folder
+                    && cluster.isRunning()
+                    && cluster.holds(config.storeVoters(shard))) {
                 try (FileChannel _ = cluster.folder().lockForCopy()) {
-                    if (!copyShard(cluster, admin, shard, backup)) {
+                    if (!copyShard(cluster, admin, shard, folder)) {
                         skipped.add(shard);
                     }
                 }
             }
         }
         // The version may have been raised meanwhile.
-        config.atVersion(admin.env().current().version().get()).save(backup.configFile());
-        backup.finish(manifest);
-        require(WholeBackup.open(backup.root()).verifyRows() == rows, "the backup does not read as it was written");
+        try (OutputStream file = backup.create(BackupFiles.CONFIG)) {
+            file.write(config.atVersion(admin.env().current().version().get()).toJson());
+        }
+        backup.finish(
+                manifest,
+                checksums -> require(
+                        new WholeBackup(backup, checksums).verifyRows() == rows.get(),
+                        "the backup does not read as it was written"));
         return new Summary(
-                rows,
+                rows.get(),
                 Catalog.of(manifest.catalog()).tables().size(),
                 Catalog.of(manifest.catalog()).views().size(),
                 manifest.frontier(),
@@ -168,8 +212,9 @@ public final class Backup {
         require(told, "found no moment to back up: no answer from " + table.source());
     }
 
-    private static long dump(Admin admin, String source, Manifest manifest, BackupFolder backup) throws IOException {
-        try (RecordFile<SavedRows> file = new RecordFile<>(backup.rowsFile(source), SavedRows.class)) {
+    private static long dump(Admin admin, String source, Manifest manifest, BackupFiles backup) throws IOException {
+        try (RecordFile<SavedRows> file =
+                new RecordFile<>(backup.create(BackupFiles.rowsOf(source)), SavedRows.class)) {
             long position = manifest.frontier().position(source);
             return SourceDump.start(admin.env().fork(source), source, manifest.tablesOf(source), position, file)
                     .join();

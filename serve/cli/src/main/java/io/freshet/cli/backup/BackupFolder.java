@@ -7,18 +7,25 @@ import io.freshet.plan.EarlierCatalog;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.real.Durably;
 import io.freshet.runtime.real.FileTrees;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
-/** Where things are in a backup. */
-record BackupFolder(Path root) {
+/** A backup in a local folder. Only such a one has copies of shards. */
+public final class BackupFolder extends BackupFiles {
     /** The names that a backup writes. */
     private static final Pattern OWN =
             Pattern.compile("store-\\d+|.+\\.rows\\.gz|manifest\\.gz|cluster-at-backup\\.json|SHA256SUMS");
+
+    private final Path root;
 
     /** The catalog, and the moment at which the tables were read. */
     record Manifest(Catalog.Snapshot catalog, Frontier frontier, long timeMicros) {
@@ -30,12 +37,21 @@ record BackupFolder(Path root) {
     /** A manifest of the files' versions 1 to 3. */
     private record EarlierManifest(EarlierCatalog catalog, Frontier frontier, long timeMicros) {}
 
-    /** Reads the manifest, of any release, and gives its file's version. */
-    int readManifest(Consumer<Manifest> reader) throws IOException {
-        return RecordFile.versionOf(manifestFile()) > 3
-                ? RecordFile.read(manifestFile(), Manifest.class, reader)
+    public BackupFolder(Path root) {
+        this.root = root;
+    }
+
+    Path root() {
+        return root;
+    }
+
+    /** Reads a manifest of any release, and gives its file's version. */
+    static int readManifest(byte[] file, String name, Consumer<Manifest> reader) throws IOException {
+        return RecordFile.versionOf(new ByteArrayInputStream(file), name) > 3
+                ? RecordFile.read(new ByteArrayInputStream(file), name, Manifest.class, reader)
                 : RecordFile.read(
-                        manifestFile(),
+                        new ByteArrayInputStream(file),
+                        name,
                         EarlierManifest.class,
                         old -> reader.accept(
                                 new Manifest(old.catalog.convert(List.of()).snapshot(), old.frontier, old.timeMicros)));
@@ -88,31 +104,45 @@ record BackupFolder(Path root) {
         return root.resolve("unfinished-backup");
     }
 
-    Path configFile() {
-        return root.resolve("cluster-at-backup.json");
-    }
-
-    Path rowsFile(String source) {
-        return root.resolve(source + ".rows.gz");
-    }
-
     Path shardFolder(int shard) {
         return root.resolve("store-" + shard);
     }
 
-    Path manifestFile() {
-        return root.resolve("manifest.gz");
+    @Override
+    OutputStream create(String name) throws IOException {
+        return Files.newOutputStream(root.resolve(name));
     }
 
-    /** Adds the manifest and then the checksums, without which nothing is restored. */
-    void finish(Manifest manifest) throws IOException {
-        try (RecordFile<Manifest> file = new RecordFile<>(manifestFile(), Manifest.class)) {
-            file.append(manifest);
-        }
+    @Override
+    InputStream open(String name) throws IOException {
+        return Files.newInputStream(root.resolve(name));
+    }
+
+    @Override
+    boolean has(String name) {
+        return Files.exists(root.resolve(name));
+    }
+
+    @Override
+    SequencedMap<String, String> settle() throws IOException {
+        SequencedMap<String, String> hashes = new LinkedHashMap<>();
         for (Path entry : entries()) {
             FileTrees.sync(entry);
+            for (Path file : FileTrees.files(entry)) {
+                hashes.put(nameOf(file), Checksums.hashOf(file));
+            }
         }
-        Checksums.write(root, nameOf(manifestFile()), markFile());
+        return hashes;
+    }
+
+    @Override
+    void publish(byte[] checksums) throws IOException {
+        Durably.writePrivately(root.resolve(Checksums.FILE_NAME), checksums);
+    }
+
+    @Override
+    public String toString() {
+        return root.toString();
     }
 
     String nameOf(Path file) {

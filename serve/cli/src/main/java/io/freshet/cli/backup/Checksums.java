@@ -2,7 +2,6 @@ package io.freshet.cli.backup;
 
 import static io.freshet.cli.CommandException.require;
 
-import io.freshet.runtime.real.Durably;
 import io.freshet.runtime.real.FileTrees;
 import java.io.IOException;
 import java.io.InputStream;
@@ -28,35 +27,33 @@ import java.util.stream.Collectors;
  *
  * @param hashes by the file's path within the backup
  */
-record Checksums(Path backup, SequencedMap<String, String> hashes) {
+record Checksums(BackupFiles backup, SequencedMap<String, String> hashes) {
     static final String FILE_NAME = "SHA256SUMS";
 
     private static final Pattern LINE = Pattern.compile("(\\p{XDigit}{64}) {2}(.+)");
 
-    /** One file is listed last, so that a list that has it has not been cut short. */
-    static void write(Path backup, String last, Path unlisted) throws IOException {
+    static Checksums read(BackupFiles backup) throws IOException {
         SequencedMap<String, String> hashes = new LinkedHashMap<>();
-        for (Path file : FileTrees.files(backup)) {
-            if (!file.equals(unlisted)) {
-                hashes.put(backup.relativize(file).toString(), hashOf(file));
-            }
-        }
-        hashes.putLast(last, hashes.get(last));
-        String text = hashes.entrySet().stream()
-                .map(entry -> entry.getValue() + "  " + entry.getKey() + "\n")
-                .collect(Collectors.joining());
-        Durably.writePrivately(backup.resolve(FILE_NAME), text.getBytes(StandardCharsets.UTF_8));
-    }
-
-    static Checksums read(Path backup) throws IOException {
-        Path file = backup.resolve(FILE_NAME);
-        SequencedMap<String, String> hashes = new LinkedHashMap<>();
-        for (String text : Files.readAllLines(file, StandardCharsets.ISO_8859_1)) {
-            Matcher line = LINE.matcher(text);
-            require(line.matches(), file + " is damaged");
-            hashes.put(line.group(2), line.group(1));
+        try (InputStream in = backup.open(FILE_NAME)) {
+            new String(in.readAllBytes(), StandardCharsets.ISO_8859_1).lines().forEach(text -> {
+                Matcher line = LINE.matcher(text);
+                require(line.matches(), backup.describe(FILE_NAME) + " is damaged");
+                hashes.put(line.group(2), line.group(1));
+            });
         }
         return new Checksums(backup, hashes);
+    }
+
+    byte[] text() {
+        return hashes.entrySet().stream()
+                .map(entry -> entry.getValue() + "  " + entry.getKey() + "\n")
+                .collect(Collectors.joining())
+                .getBytes(StandardCharsets.UTF_8);
+    }
+
+    /** Requires that a file that has been read to its end is the one that the backup was made with. */
+    void verify(String name, MessageDigest read) {
+        requireSame(name, hex(read).equals(hashes.get(name)));
     }
 
     /** Whether the backup was made with a file, or a folder that has files, of this name. */
@@ -64,16 +61,18 @@ record Checksums(Path backup, SequencedMap<String, String> hashes) {
         return !namesUnder(name).isEmpty();
     }
 
-    /** Requires that a file or folder is exactly what the backup was made with under this name. It may be a copy. */
+    /** Requires that a copy of a folder is exactly what the backup was made with under this name. */
     void verify(String name, Path copy) throws IOException {
         Set<String> missing = namesUnder(name);
         for (Path file : FileTrees.files(copy)) {
             String own = Path.of(name).resolve(copy.relativize(file)).toString();
-            require(
-                    missing.remove(own) && hashOf(file).equals(hashes.get(own)),
-                    backup.resolve(own) + " is damaged, or belongs to another backup");
+            requireSame(own, missing.remove(own) && hashOf(file).equals(hashes.get(own)));
         }
         require(missing.isEmpty(), backup + " lacks " + String.join(", ", missing));
+    }
+
+    private void requireSame(String name, boolean isSame) {
+        require(isSame, backup.describe(name) + " is damaged, or belongs to another backup");
     }
 
     private Set<String> namesUnder(String name) {
@@ -82,11 +81,21 @@ record Checksums(Path backup, SequencedMap<String, String> hashes) {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    private static String hashOf(Path file) throws IOException {
+    static String hashOf(Path file) throws IOException {
         try (InputStream bytes = Files.newInputStream(file);
-                DigestInputStream in = new DigestInputStream(bytes, MessageDigest.getInstance("SHA-256"))) {
+                DigestInputStream in = new DigestInputStream(bytes, newDigest())) {
             in.transferTo(OutputStream.nullOutputStream());
-            return HexFormat.of().formatHex(in.getMessageDigest().digest());
+            return hex(in.getMessageDigest());
+        }
+    }
+
+    static String hex(MessageDigest digest) {
+        return HexFormat.of().formatHex(digest.digest());
+    }
+
+    static MessageDigest newDigest() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("every JVM has SHA-256", e);
         }

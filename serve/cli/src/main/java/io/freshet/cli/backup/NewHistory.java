@@ -58,7 +58,7 @@ public final class NewHistory {
         void fill(ClusterConfig config) throws IOException;
     }
 
-    public NewHistory(Path from) throws IOException {
+    public NewHistory(BackupFiles from) throws IOException {
         backup = WholeBackup.open(from);
         original = backup.config();
         manifest = backup.manifest();

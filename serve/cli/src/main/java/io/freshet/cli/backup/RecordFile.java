@@ -8,8 +8,8 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.function.Consumer;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
@@ -27,9 +27,9 @@ final class RecordFile<T> implements Closeable {
     private final Codec<T> codec;
     private final DataOutputStream out;
 
-    RecordFile(Path file, Class<T> type) throws IOException {
+    RecordFile(OutputStream file, Class<T> type) throws IOException {
         codec = Codec.of(type);
-        out = new DataOutputStream(new GZIPOutputStream(Files.newOutputStream(file), BUFFER_BYTES) {
+        out = new DataOutputStream(new GZIPOutputStream(file, BUFFER_BYTES) {
             {
                 def.setLevel(Deflater.BEST_SPEED);
             }
@@ -37,23 +37,23 @@ final class RecordFile<T> implements Closeable {
         out.writeInt(VERSION);
     }
 
-    static int versionOf(Path file) throws IOException {
-        try (DataInputStream in = new DataInputStream(new GZIPInputStream(Files.newInputStream(file)))) {
+    static int versionOf(InputStream file, String name) throws IOException {
+        try (DataInputStream in = new DataInputStream(new GZIPInputStream(file))) {
             return in.readInt();
         } catch (ZipException | EOFException e) {
-            throw new IOException(file + " is damaged: " + e, e);
+            throw new IOException(name + " is damaged: " + e, e);
         }
     }
 
-    /** Gives the file's version. Damage may show only at the end, after some records were handed over. */
-    static <T> int read(Path file, Class<T> type, Consumer<T> consumer) throws IOException {
+    /** Reads a file to its last byte, and gives its version. Damage may show only at the end, after some records were handed over. */
+    static <T> int read(InputStream file, String name, Class<T> type, Consumer<T> consumer) throws IOException {
         Codec<T> codec = Codec.of(type);
-        try (DataInputStream in = new DataInputStream(
-                new BufferedInputStream(new GZIPInputStream(Files.newInputStream(file), BUFFER_BYTES)))) {
+        try (DataInputStream in =
+                new DataInputStream(new BufferedInputStream(new GZIPInputStream(file, BUFFER_BYTES)))) {
             int version = in.readInt();
             if (version < 1 || version > VERSION) {
                 throw new IOException(
-                        file + " has format " + version + ", and this build reads formats up to " + VERSION);
+                        name + " has format " + version + ", and this build reads formats up to " + VERSION);
             }
             for (int length = in.readInt(); length >= 0; length = in.readInt()) {
                 consumer.accept(codec.decode(in.readNBytes(length)));
@@ -61,9 +61,10 @@ final class RecordFile<T> implements Closeable {
             if (in.read() >= 0) {
                 throw new ZipException("data follows the last record");
             }
+            file.transferTo(OutputStream.nullOutputStream());
             return version;
         } catch (ZipException | EOFException | CodecException e) {
-            throw new IOException(file + " is damaged: " + e, e);
+            throw new IOException(name + " is damaged: " + e, e);
         }
     }
 

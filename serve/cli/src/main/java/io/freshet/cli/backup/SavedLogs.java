@@ -33,10 +33,11 @@ final class SavedLogs {
     }
 
     /** Gives the number of rows. */
-    static long save(Env env, SourceDef source, BackupFolder backup) throws IOException {
+    static long save(Env env, SourceDef source, BackupFiles backup) throws IOException {
         long rows = 0;
         try (ImageClient client = connect(env, source);
-                RecordFile<SavedLog> file = new RecordFile<>(backup.rowsFile(source.name()), SavedLog.class)) {
+                RecordFile<SavedLog> file =
+                        new RecordFile<>(backup.create(BackupFiles.rowsOf(source.name())), SavedLog.class)) {
             SavedLog piece;
             do {
                 piece = await(client.save(), "the backup of " + source.name());

@@ -26,7 +26,7 @@ public final class StoreRestore {
      * If their folders are in the cluster's, it may be running or stopped, and is left so. Nothing changes until every copy
      * has been verified. Otherwise its controller must be running, and every shard begins empty.
      */
-    public static void run(LocalCluster cluster, Path from, Consumer<String> progress) throws IOException {
+    public static void run(LocalCluster cluster, BackupFiles from, Consumer<String> progress) throws IOException {
         WholeBackup backup = WholeBackup.open(from);
         require(
                 backup.config().secret().equals(cluster.config().secret()),

@@ -9,8 +9,10 @@ import io.freshet.plan.SourceDef;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.real.FileTrees;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.DigestInputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,37 +24,36 @@ final class WholeBackup {
     /** The first version of a backup's files that comes with {@link Checksums}. */
     private static final int FIRST_WITH_CHECKSUMS = 3;
 
-    private final BackupFolder folder;
+    private final BackupFiles files;
     private final Manifest manifest;
     private final int version;
     private final @Nullable Checksums checksums;
     private final ClusterConfig config;
 
-    private WholeBackup(BackupFolder folder) throws IOException {
-        this.folder = folder;
-        String unfinished = folder.root() + " holds no finished backup";
-        require(Files.exists(folder.manifestFile()), unfinished);
-
-        boolean hasChecksums = Files.exists(folder.root().resolve(Checksums.FILE_NAME));
-
-        checksums = hasChecksums ? Checksums.read(folder.root()) : null;
-
-        verify(folder.configFile());
-        config = ClusterConfig.load(folder.configFile());
+    /** With null, it is of a release that wrote no checksums. */
+    WholeBackup(BackupFiles files, @Nullable Checksums checksums) throws IOException {
+        this.files = files;
+        this.checksums = checksums;
+        config = ClusterConfig.parse(verified(BackupFiles.CONFIG), files.describe(BackupFiles.CONFIG));
         require(
                 config.spokenVersion() <= Versions.OF_THIS_BUILD.newest(),
-                folder.root() + " was taken at cluster version " + config.spokenVersion()
+                files + " was taken at cluster version " + config.spokenVersion()
                         + ", and this build speaks only " + Versions.OF_THIS_BUILD
                         + ": restore it with a later release");
         List<Manifest> only = new ArrayList<>();
-        version = folder.readManifest(only::add);
+        version = BackupFolder.readManifest(
+                verified(BackupFiles.MANIFEST), files.describe(BackupFiles.MANIFEST), only::add);
         manifest = only.getFirst();
-        require(hasChecksums || version < FIRST_WITH_CHECKSUMS, unfinished + ": it lacks " + Checksums.FILE_NAME);
-        verify(folder.manifestFile());
     }
 
-    static WholeBackup open(Path root) throws IOException {
-        return new WholeBackup(new BackupFolder(root));
+    static WholeBackup open(BackupFiles files) throws IOException {
+        String unfinished = files + " holds no finished backup";
+        require(files.has(BackupFiles.MANIFEST), unfinished);
+        WholeBackup backup = new WholeBackup(files, files.has(Checksums.FILE_NAME) ? Checksums.read(files) : null);
+        require(
+                backup.checksums != null || backup.version < FIRST_WITH_CHECKSUMS,
+                unfinished + ": it lacks " + Checksums.FILE_NAME);
+        return backup;
     }
 
     Manifest manifest() {
@@ -66,25 +67,24 @@ final class WholeBackup {
     /** Reads every source's rows to the end, and counts them. */
     long verifyRows() throws IOException {
         AtomicLong rows = new AtomicLong();
+        List<SideBySide.Task> tasks = new ArrayList<>();
         for (String source : config.sources()) {
-            verify(folder.rowsFile(source));
-            readRows(source, chunk -> rows.addAndGet(chunk.rows().size()));
+            tasks.add(
+                    () -> readRows(source, chunk -> rows.addAndGet(chunk.rows().size())));
         }
         for (SourceDef source : SavedLogs.sourcesIn(manifest)) {
-            verify(folder.rowsFile(source.name()));
-            readLog(source.name(), piece -> rows.addAndGet(SavedLogs.rowsIn(piece)));
+            tasks.add(() -> readLog(source.name(), piece -> rows.addAndGet(SavedLogs.rowsIn(piece))));
         }
+        SideBySide.run(tasks);
         return rows.get();
     }
 
     void readLog(String source, Consumer<SavedLog> consumer) throws IOException {
-        Path file = folder.rowsFile(source);
-        require(RecordFile.read(file, SavedLog.class, consumer) == version, file + " belongs to another backup");
+        read(source, (in, name) -> RecordFile.read(in, name, SavedLog.class, consumer));
     }
 
     void readRows(String source, Consumer<SavedRows> consumer) throws IOException {
-        Path file = folder.rowsFile(source);
-        require(RecordFile.read(file, SavedRows.class, consumer) == version, file + " belongs to another backup");
+        read(source, (in, name) -> RecordFile.read(in, name, SavedRows.class, consumer));
     }
 
     /**
@@ -92,6 +92,9 @@ final class WholeBackup {
      * to tell whether its own is sound.
      */
     void copyShard(int shard, Path to) throws IOException {
+        if (!(files instanceof BackupFolder folder)) {
+            return;
+        }
         Path saved = folder.shardFolder(shard);
         String name = folder.nameOf(saved);
         if (checksums != null && checksums.lists(name)) {
@@ -101,9 +104,31 @@ final class WholeBackup {
         }
     }
 
-    private void verify(Path file) throws IOException {
+    /** Reads a file of records to its end, and gives its version. */
+    private interface Reading {
+        int from(InputStream in, String name) throws IOException;
+    }
+
+    private void read(String source, Reading reading) throws IOException {
+        String name = BackupFiles.rowsOf(source);
+        try (DigestInputStream in = new DigestInputStream(files.open(name), Checksums.newDigest())) {
+            int found = reading.from(in, files.describe(name));
+            verify(name, in);
+            require(found == version, files.describe(name) + " belongs to another backup");
+        }
+    }
+
+    private byte[] verified(String name) throws IOException {
+        try (DigestInputStream in = new DigestInputStream(files.open(name), Checksums.newDigest())) {
+            byte[] bytes = in.readAllBytes();
+            verify(name, in);
+            return bytes;
+        }
+    }
+
+    private void verify(String name, DigestInputStream read) {
         if (checksums != null) {
-            checksums.verify(folder.nameOf(file), file);
+            checksums.verify(name, read.getMessageDigest());
         }
     }
 }

@@ -2,13 +2,15 @@ package io.freshet.cli.command;
 
 import static io.freshet.cli.CommandException.require;
 
+import io.freshet.cli.backup.BackupFiles;
+import io.freshet.cli.backup.BackupFolder;
 import io.freshet.cli.backup.NewHistory;
+import io.freshet.cli.backup.Shelf;
 import io.freshet.cli.backup.StoreRestore;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.runtime.config.Blueprint;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -22,8 +24,15 @@ import picocli.CommandLine.Option;
             "By default only the view stores go back. They catch up with the sources, and no frontier goes back."
         })
 final class RestoreCommand extends ClusterCommand {
-    @Option(names = "--from", required = true, paramLabel = "B", description = "The backup's folder.")
-    private Path from;
+    @Option(
+            names = "--from",
+            required = true,
+            paramLabel = "B",
+            description = "The backup's folder or s3:// URL. A prefix with several backups gives the latest.")
+    private String from;
+
+    @Mixin
+    private final BucketOptions bucket = new BucketOptions();
 
     @Option(
             names = "--new-history",
@@ -39,10 +48,22 @@ final class RestoreCommand extends ClusterCommand {
 
     @Override
     void run() throws IOException {
+        if (Shelf.isUrl(from)) {
+            try (Shelf shelf = bucket.shelf(from, err())) {
+                BackupFiles backup = shelf.latest();
+                out().println("Restoring " + backup);
+                restore(backup);
+            }
+        } else {
+            restore(new BackupFolder(bucket.folder(from)));
+        }
+    }
+
+    private void restore(BackupFiles backup) throws IOException {
         List<Blueprint.Pool> pools = machines.pools();
         require(machines.zoneCount() == 0 || !pools.isEmpty(), "--zones needs --machines");
         if (newHistory) {
-            NewHistory history = new NewHistory(from);
+            NewHistory history = new NewHistory(backup);
             LocalCluster cluster = pools.isEmpty()
                     ? history.start(dir, history.layout().choosing(null, null, port))
                     : history.start(dir, history.layoutOn(pools, port), out()::println);
@@ -54,7 +75,7 @@ final class RestoreCommand extends ClusterCommand {
                     "there is no cluster in " + dir + ": to take the sources back too, add --new-history");
             require(port == null, "--port needs --new-history");
             require(pools.isEmpty(), "--machines needs --new-history");
-            StoreRestore.run(clusterOfThisRelease(), from, out()::println);
+            StoreRestore.run(clusterOfThisRelease(), backup, out()::println);
             out().println("The view stores are restored. Each view answers again once it has caught up.");
         }
     }

@@ -107,9 +107,13 @@ public final class RootCommand {
                 });
     }
 
-    /** A URL would pass for a relative path, and a backup would be "saved" in a folder named {@code s3:}. */
+    static boolean isUrl(String text) {
+        return URL.matcher(text).lookingAt();
+    }
+
+    /** A URL would pass for a relative path, in a folder named after its scheme. */
     private static Path localPath(String text) {
-        if (URL.matcher(text).lookingAt()) {
+        if (isUrl(text)) {
             throw new TypeConversionException("it takes a local path, and no URL");
         }
         return Path.of(text);
@@ -123,7 +127,7 @@ public final class RootCommand {
                         new TypeConversionException("'" + name + "' is none of " + Arrays.toString(Scenario.values())));
     }
 
-    private static String describe(Throwable e) {
+    static String describe(Throwable e) {
         return switch (e) {
             case CompletionException _, UncheckedIOException _ when e.getCause() != null -> describe(e.getCause());
             case FileSystemException file when file.getReason() == null -> file.getMessage() + ": " + reasonOf(file);

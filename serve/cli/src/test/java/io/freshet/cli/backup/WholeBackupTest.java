@@ -51,8 +51,8 @@ class WholeBackupTest {
     void twoBackupsNeverShareAFolder() throws IOException {
         BackupFolder to = new BackupFolder(scratch.resolve("nightly/tuesday"));
         try (UnfinishedMark first = to.claim()) {
-            config.save(to.configFile());
-            to.finish(manifest(1));
+            config.save(to.root().resolve(BackupFiles.CONFIG));
+            to.finish(manifest(1), _ -> {});
             Object inode = Files.getAttribute(to.root().resolve("unfinished-backup"), "unix:ino");
             assertThat(Files.readString(Path.of("/proc/locks"))).contains(":" + inode + " ");
 
@@ -61,7 +61,7 @@ class WholeBackupTest {
         }
 
         assertThatThrownBy(to::claim).isInstanceOf(CommandException.class).hasMessageEndingWith("exists already");
-        assertThat(to.configFile()).exists();
+        assertThat(to.root().resolve(BackupFiles.CONFIG)).exists();
     }
 
     /** Within one JVM, that exception is how the lock refuses. */
@@ -69,10 +69,10 @@ class WholeBackupTest {
     void aBackupThatIsBeingWrittenKeepsItsFolder() throws IOException {
         BackupFolder to = new BackupFolder(scratch.resolve("tuesday"));
         try (UnfinishedMark _ = to.claim()) {
-            config.save(to.configFile());
+            config.save(to.root().resolve(BackupFiles.CONFIG));
 
             assertThatThrownBy(to::claim).isInstanceOf(OverlappingFileLockException.class);
-            assertThat(to.configFile()).exists();
+            assertThat(to.root().resolve(BackupFiles.CONFIG)).exists();
         }
     }
 
@@ -90,7 +90,7 @@ class WholeBackupTest {
         BackupFolder to = new BackupFolder(scratch.resolve("all"));
         Path other = to.root().resolve("tuesday");
         try (UnfinishedMark mark = to.claim()) {
-            config.save(to.configFile());
+            config.save(to.root().resolve(BackupFiles.CONFIG));
             Files.createDirectory(other);
             assertThatThrownBy(to::checkFree).hasMessageEndingWith("exists already");
 
@@ -104,7 +104,7 @@ class WholeBackupTest {
     void anInterruptedBackupIsBegunAfresh() throws IOException {
         BackupFolder to = new BackupFolder(scratch.resolve("tuesday"));
         try (UnfinishedMark _ = to.claim()) {
-            config.save(to.configFile());
+            config.save(to.root().resolve(BackupFiles.CONFIG));
         }
 
         try (UnfinishedMark again = to.claim()) {
@@ -118,7 +118,7 @@ class WholeBackupTest {
     void aWholeBackupReplacesEveryVoter() throws IOException {
         Files.writeString(backup.root().resolve("notes.txt"), "not ours");
 
-        StoreRestore.run(cluster, backup.root(), _ -> {});
+        StoreRestore.run(cluster, backup, _ -> {});
 
         assertThat(logs()).hasSize(6).containsOnly("monday");
     }
@@ -156,9 +156,9 @@ class WholeBackupTest {
     void aShardThatTheBackupWasMadeWithoutStartsEmpty() throws IOException {
         Files.delete(backup.root().resolve(Checksums.FILE_NAME));
         FileTrees.delete(backup.shardFolder(2));
-        backup.finish(manifest(1));
+        backup.finish(manifest(1), _ -> {});
 
-        StoreRestore.run(cluster, backup.root(), _ -> {});
+        StoreRestore.run(cluster, backup, _ -> {});
 
         assertThat(cluster.folder().nodeFolder("store-1-3").resolve("log")).hasContent("monday");
         assertThat(cluster.folder().nodeFolder("store-2-3").toFile().list()).containsExactly("restored");
@@ -167,8 +167,8 @@ class WholeBackupTest {
     private void assertRefused(Path damaged) throws IOException {
         assertThatThrownBy(
                         () -> {
-                            WholeBackup.open(backup.root()).verifyRows();
-                            StoreRestore.run(cluster, backup.root(), _ -> {});
+                            WholeBackup.open(backup).verifyRows();
+                            StoreRestore.run(cluster, backup, _ -> {});
                         },
                         "with a bad %s",
                         damaged)
@@ -186,12 +186,12 @@ class WholeBackupTest {
 
     private BackupFolder backup(String name, long position) throws IOException {
         BackupFolder made = new BackupFolder(Files.createDirectory(scratch.resolve(name)));
-        config.save(made.configFile());
-        new RecordFile<>(made.rowsFile("a"), SavedRows.class).close();
+        config.save(made.root().resolve(BackupFiles.CONFIG));
+        new RecordFile<>(made.create(BackupFiles.rowsOf("a")), SavedRows.class).close();
         for (int shard : List.of(1, 2)) {
             Files.writeString(Files.createDirectory(made.shardFolder(shard)).resolve("log"), name);
         }
-        made.finish(manifest(position));
+        made.finish(manifest(position), _ -> {});
         return made;
     }
 

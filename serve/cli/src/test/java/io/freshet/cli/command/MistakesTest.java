@@ -39,8 +39,12 @@ class MistakesTest {
             status                    | there is no cluster in
             down                      | there is no cluster in
             start                     | Missing required parameter
-            backup --to s3://bucket/b | a local path, and no URL
-            restore --from gs://b     | a local path, and no URL
+            backup --to gs://bucket/b | at no other URL
+            backup --to s3://bucket/b | give --key-file
+            backup --to b --keep 3 | need an s3:// URL
+            backup --to s3://bucket/b --every 5 | such as 30m
+            restore --from gs://b | at no other URL
+            status --dir s3://b | a local path, and no URL
             bench --scale 0           | --scale must be above 0
             bench --scale NaN         | --scale must be above 0
             bench --seconds 0         | --seconds must be at least 1

@@ -3,6 +3,7 @@ package io.freshet.gateway.monitor;
 import io.freshet.controller.load.HotKey;
 import io.freshet.gateway.system.SinkState;
 import io.freshet.gateway.system.ViewState;
+import io.freshet.plan.Property;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.roll.Vitals;
@@ -32,6 +33,13 @@ public final class Metrics {
                 "Whether this gateway hears the controller",
                 Tags.empty(),
                 overview.controllerReachable());
+        scrape.gauge(
+                "last.backup.timestamp.seconds",
+                "When the latest backup was finished, or 0",
+                Tags.empty(),
+                Property.Backups.in(overview.catalog())
+                        .map(Property.Backups::lastSecond)
+                        .orElse(0L));
         overview.sources().forEach(source -> describe(source, scrape));
         overview.views().forEach(view -> describe(view, scrape));
         overview.sinks().forEach(sink -> describe(sink, scrape));

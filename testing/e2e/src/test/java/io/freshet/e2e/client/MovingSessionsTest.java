@@ -4,14 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.freshet.e2e.TestCluster;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -122,22 +116,6 @@ class MovingSessionsTest {
     }
 
     static long counter(int gateway, String name) throws Exception {
-        TestCluster cluster = TestCluster.shared();
-        String login = URI.create(cluster.url()).getUserInfo();
-        URI metrics = URI.create("http://127.0.0.1:"
-                + cluster.status("gateway-" + gateway).path("http_port").asInt() + "/metrics");
-        HttpRequest request = HttpRequest.newBuilder(metrics)
-                .header(
-                        "Authorization",
-                        "Basic " + Base64.getEncoder().encodeToString(login.getBytes(StandardCharsets.UTF_8)))
-                .build();
-        try (HttpClient http = HttpClient.newHttpClient()) {
-            return http.send(request, HttpResponse.BodyHandlers.ofString())
-                    .body()
-                    .lines()
-                    .filter(line -> line.startsWith(name))
-                    .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
-                    .sum();
-        }
+        return TestCluster.shared().metric(gateway, name);
     }
 }

@@ -63,3 +63,15 @@ tests:
           - {labels: '{alertname="FreshetKafkaSourceStopped"}', value: 1}
           - {labels: '{alertname="FreshetBadRecords"}', value: 1}
           - {labels: '{alertname="FreshetSlotHoldsLog"}', value: 1}
+
+  - name: a backup is too old after a day and two hours
+    interval: 1m
+    input_series:
+      - {series: 'freshet_last_backup_timestamp_seconds{job="freshet",instance="a"}', values: 3600+0x1800}
+      - {series: 'freshet_last_backup_timestamp_seconds{job="freshet",instance="cut off"}', values: 0+0x1800}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 26h55m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 28h5m
+        exp_samples:
+          - {labels: '{alertname="FreshetBackupTooOld"}', value: 1}

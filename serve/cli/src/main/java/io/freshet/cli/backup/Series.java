@@ -1,0 +1,54 @@
+package io.freshet.cli.backup;
+
+import static io.freshet.cli.CommandException.require;
+
+import io.freshet.cli.status.Admin;
+import io.freshet.controller.client.ControllerClient;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.Property.Backups;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+
+/** The backups of one history of a cluster, as its catalog knows them. */
+public record Series(long id) {
+    /** The first to ask for it begins it. */
+    static Series of(Admin admin) {
+        require(
+                isKept(admin),
+                "backups in a bucket need cluster version " + Backups.SINCE + ": run freshet versions --raise");
+        ControllerClient controller = admin.controller();
+        return new Series(Backups.in(controller.refreshCatalog().join())
+                .orElseGet(() -> set(controller, new Backups(new SecureRandom().nextLong(), 0)))
+                .series());
+    }
+
+    /** For the cluster's metrics. The backup stands without it, and then an alert comes too early at worst. */
+    static void noteBackup(Admin admin) {
+        try {
+            if (isKept(admin)) {
+                set(admin.controller(), new Backups(of(admin).id, Instant.now().getEpochSecond()));
+            }
+        } catch (CompletionException _) {
+            // The controller is away.
+        }
+    }
+
+    @Override
+    public String toString() {
+        return HexFormat.of().toHexDigits(id, 12);
+    }
+
+    private static boolean isKept(Admin admin) {
+        return admin.env().current().version().get() >= Backups.SINCE;
+    }
+
+    private static Backups set(ControllerClient controller, Backups backups) {
+        controller
+                .changeCatalog(List.of(new CatalogChange.SetProperty(backups)))
+                .join();
+        return backups;
+    }
+}

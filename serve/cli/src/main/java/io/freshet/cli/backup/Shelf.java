@@ -1,0 +1,149 @@
+package io.freshet.cli.backup;
+
+import static io.freshet.cli.CommandException.require;
+
+import io.freshet.cli.bucket.Bucket;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * The backups under one prefix of a bucket. Each has a folder there, named by its time, its cluster and a random number. Clusters may share
+ * a shelf: none prunes another's backups, or is restored in its place.
+ */
+public final class Shelf implements AutoCloseable {
+    private static final Pattern URL = Pattern.compile("(?i:s3)://([\\w.-]+)(?:/+(.*?))?/*");
+    private static final Pattern OBJECT =
+            Pattern.compile("((\\d{8}T\\d{6}\\.\\d{3}Z)-(\\p{XDigit}{12})-\\p{XDigit}{8}/)[^/]+");
+    private static final DateTimeFormatter TIME =
+            DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
+
+    /** An unfinished backup that is younger may still be being written. */
+    private static final Duration ABANDONED_AFTER = Duration.ofDays(1);
+
+    private final Bucket bucket;
+    private final String prefix;
+    private final BackupKey key;
+    private final Meter meter;
+
+    /** One backup's folder. */
+    private record Entry(String prefix, String time, String cluster, boolean isWhole) {}
+
+    /** Shows the progress of transfers on {@code progress}. */
+    public Shelf(String url, BackupKey key, PrintWriter progress) throws IOException {
+        Matcher parts = URL.matcher(url);
+        require(parts.matches(), "'" + url + "' is not of the form s3://BUCKET/PREFIX");
+        this.prefix = parts.group(2) == null || parts.group(2).isEmpty() ? "" : parts.group(2) + "/";
+        this.key = key;
+        this.meter = new Meter(progress);
+        this.bucket = new Bucket(parts.group(1));
+    }
+
+    public static boolean isUrl(String text) {
+        return text.regionMatches(true, 0, "s3:/", 0, 4);
+    }
+
+    /** A place for the cluster's next backup. Asking for it shows that the bucket can be reached. */
+    public BucketBackup next(Series cluster) throws IOException {
+        require(!isOneBackup(), this + " is a backup: name the prefix that it is under");
+        return at(prefix + TIME.format(Instant.now()) + "-" + cluster + "-"
+                + HexFormat.of().toHexDigits(new SecureRandom().nextInt()) + "/");
+    }
+
+    /** When the cluster's latest whole backup here was begun. */
+    public Optional<Instant> lastTime(Series cluster) throws IOException {
+        return entries(List.of()).stream()
+                .filter(entry -> entry.isWhole && entry.cluster.equals(cluster.toString()))
+                .findFirst()
+                .map(entry -> TIME.parse(entry.time, Instant::from));
+    }
+
+    /** The backup that the URL names, or else the latest whole one under it. */
+    public BucketBackup latest() throws IOException {
+        if (isOneBackup()) {
+            return at(prefix);
+        }
+        Map<String, BucketBackup> ofEach = new TreeMap<>();
+        entries(List.of()).stream()
+                .filter(Entry::isWhole)
+                .forEach(entry -> ofEach.putIfAbsent(entry.cluster, at(entry.prefix)));
+        require(!ofEach.isEmpty(), this + " holds no finished backup");
+        require(
+                ofEach.size() == 1,
+                this + " holds backups of several clusters, so name one. Their latest are " + ofEach.values());
+        return ofEach.values().iterator().next();
+    }
+
+    /**
+     * Deletes the cluster's whole backups but for {@code made} and the latest others, and what interrupted ones have left.
+     *
+     * @return the whole ones that it has deleted
+     */
+    public List<BucketBackup> prune(Series cluster, BucketBackup made, int keep) throws IOException {
+        String abandoned = TIME.format(Instant.now().minus(ABANDONED_AFTER));
+        List<BucketBackup> deleted = new ArrayList<>();
+        int kept = 1;
+        for (Entry entry : entries(bucket.unfinished(prefix))) {
+            if (!entry.cluster.equals(cluster.toString()) || entry.prefix.equals(made.prefix())) {
+                continue;
+            }
+            if (entry.isWhole ? ++kept > keep : entry.time.compareTo(abandoned) < 0) {
+                at(entry.prefix).delete();
+                if (entry.isWhole) {
+                    deleted.add(at(entry.prefix));
+                }
+            }
+        }
+        return deleted;
+    }
+
+    @Override
+    public String toString() {
+        return at(prefix).toString();
+    }
+
+    @Override
+    public void close() {
+        meter.end();
+        bucket.close();
+    }
+
+    private boolean isOneBackup() throws IOException {
+        return bucket.list(prefix + BucketBackup.LAST_OBJECT).containsKey(prefix + BucketBackup.LAST_OBJECT);
+    }
+
+    private BucketBackup at(String folder) {
+        return new BucketBackup(bucket, folder, key, meter);
+    }
+
+    /** The latest first. */
+    private List<Entry> entries(List<String> uploading) throws IOException {
+        Set<String> objects = bucket.list(prefix).keySet();
+        return Stream.concat(objects.stream(), uploading.stream())
+                .map(object -> OBJECT.matcher(object.substring(prefix.length())))
+                .filter(Matcher::matches)
+                .map(name -> new Entry(
+                        prefix + name.group(1),
+                        name.group(2),
+                        name.group(3),
+                        objects.contains(prefix + name.group(1) + BucketBackup.LAST_OBJECT)))
+                .distinct()
+                .sorted(Comparator.comparing(Entry::prefix).reversed())
+                .toList();
+    }
+}
