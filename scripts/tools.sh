@@ -125,3 +125,9 @@ need_psycopg() {
     fail "psycopg 3 is missing: set FRESHET_PYTHON to a Python that has it, or install micromamba"
   fi
 }
+
+need_seaweedfs() {
+  PATH=$PATH:$tools/seaweedfs/bin
+  command -v "${FRESHET_WEED:-weed}" >/dev/null || from_conda seaweedfs seaweedfs=4.18 ||
+    fail "SeaweedFS is missing: set FRESHET_WEED to its program, or install micromamba"
+}

@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Has a leader hand over when it is sick beside the followers. A healthy group spends no message on this. */
+/** Has a leader hand over when it is sick beside the followers, or about to end. A healthy group spends no message on this. */
 final class SickLeave {
     private static final Logger LOG = LoggerFactory.getLogger(SickLeave.class);
     private static final long FRESH_NANOS = Duration.ofSeconds(1).toNanos();
@@ -40,7 +40,9 @@ final class SickLeave {
 
     /** The other follower gets the answer too, which shows whether packets are lost where the leader has no part. */
     void answerCheckup(boolean isReady) {
-        PeerMessage condition = new PeerMessage.Condition(meter.health(), isReady && !probation.isOn(env.nanoTime()));
+        PeerMessage condition = new PeerMessage.Condition(
+                meter.health(),
+                isReady && !probation.isOn(env.nanoTime()) && !env.current().isEnding());
         peers.names().forEach(member -> peers.send(member, condition));
     }
 
@@ -51,7 +53,7 @@ final class SickLeave {
     /** A sick leader may lose its followers before it has handed over, and must then give them the first try at the election. */
     boolean allows(RaftMessage message) {
         return !(message instanceof RaftMessage.Canvass canvass && canvass.trial())
-                || env.nanoTime() - standsFromNanos >= 0;
+                || (env.nanoTime() - standsFromNanos >= 0 && !env.current().isEnding());
     }
 
     /** Called at each beat of a leader. */
@@ -62,7 +64,8 @@ final class SickLeave {
         if (own.lossPercent() >= NOTICEABLE_LOSS_PERCENT) {
             standsFromNanos = now + FRESH_NANOS;
         }
-        if (!own.isSuspect() || handover.isUnderWay()) {
+        boolean isEnding = env.current().isEnding();
+        if (!(own.isSuspect() || isEnding) || handover.isUnderWay()) {
             diagnosis.clear();
             return;
         }
@@ -78,6 +81,11 @@ final class SickLeave {
                 .filter(answer -> mayRelieve(answer.getValue().condition, own))
                 .map(Map.Entry::getKey)
                 .toList();
+        if (isEnding && !heirs.isEmpty()) {
+            LOG.info("Handing the lead over, before this node ends");
+            handover.begin(heirs);
+            return;
+        }
         diagnosis.review(own, others, now).filter(_ -> !heirs.isEmpty()).ifPresent(symptom -> {
             LOG.warn(
                     "This node is handing the lead over, because {}, unlike its peers. Check its machine.",

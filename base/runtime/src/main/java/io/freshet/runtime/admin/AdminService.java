@@ -33,6 +33,8 @@ public final class AdminService {
     private static final Duration BUSY_AFTER = Duration.ofMillis(500);
     private static final Duration GOSSIP_PERIOD = Duration.ofMillis(100);
     private static final Duration CLOSING = Duration.ofMillis(100);
+    private static final Duration HANDOVER_CHECK = Duration.ofMillis(50);
+    private static final int HANDOVER_CHECKS = 20;
     private static final int GOSSIPS_AT_ONCE = 40;
     private static final Duration GOSSIP_TIMEOUT = Duration.ofSeconds(1);
 
@@ -120,11 +122,18 @@ public final class AdminService {
     }
 
     private void restart() {
-        nodeLoop.schedule(node == null ? Duration.ZERO : node.windDown(), () -> {
-            // The kernel would close them only after it has freed the heap, and peers would wait that long to stand in.
-            controls.closeLoopsBut(env);
-            env.execute(() -> env.schedule(CLOSING, () -> exit(0)));
-        });
+        env.current().beginEnding();
+        nodeLoop.schedule(node == null ? Duration.ZERO : node.windDown(), () -> endOnceRelieved(HANDOVER_CHECKS));
+    }
+
+    private void endOnceRelieved(int checksLeft) {
+        if (checksLeft > 0 && node != null && node.status().leader()) {
+            nodeLoop.schedule(HANDOVER_CHECK, () -> endOnceRelieved(checksLeft - 1));
+            return;
+        }
+        // The kernel would close them only after it has freed the heap, and peers would wait that long to stand in.
+        controls.closeLoopsBut(env);
+        env.execute(() -> env.schedule(CLOSING, () -> exit(0)));
     }
 
     private static void exit(int secondsDown) {

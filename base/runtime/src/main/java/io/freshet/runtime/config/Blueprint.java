@@ -45,4 +45,12 @@ public record Blueprint(
         machines = List.copyOf(machines);
         sources = sources.stream().sorted().toList();
     }
+
+    public Blueprint on(List<Pool> others) {
+        return new Blueprint(others, sources, replicas, shards, workers, gateways, port);
+    }
+
+    public Blueprint withCounts(int replicas, int shards, int workers, int gateways) {
+        return new Blueprint(machines, sources, replicas, shards, workers, gateways, port);
+    }
 }

@@ -260,6 +260,11 @@ public record ClusterConfig(
     public ClusterConfig withSetting(String name, Object value) {
         Map<String, String> changed = new TreeMap<>(settings);
         changed.put(name, value.toString());
+        return withSettings(changed);
+    }
+
+    /** This cluster with these settings, and no others. */
+    public ClusterConfig withSettings(Map<String, String> changed) {
         return new ClusterConfig(
                 version,
                 secret,

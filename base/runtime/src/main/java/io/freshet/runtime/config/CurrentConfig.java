@@ -12,6 +12,7 @@ public final class CurrentConfig {
     private final Set<Runnable> listeners = new LinkedHashSet<>();
     private final SpokenVersion version;
     private volatile ClusterConfig config;
+    private volatile boolean isEnding;
 
     /**
      * That of a real process.
@@ -35,6 +36,15 @@ public final class CurrentConfig {
 
     public ClusterConfig get() {
         return config;
+    }
+
+    /** Whether the process is about to end on request, and so should lead nothing. */
+    public boolean isEnding() {
+        return isEnding;
+    }
+
+    public void beginEnding() {
+        isEnding = true;
     }
 
     /** Takes whatever is later in the membership than in the one in hand, and tells the listeners. */

@@ -105,6 +105,38 @@ public final class NewHistory {
         return LocalCluster.open(dir);
     }
 
+    /** The file of a cluster that takes no clients until {@link #fill} has loaded it. Its positions begin at {@code base}. */
+    public static ClusterConfig awaiting(ClusterConfig fresh, String base) {
+        require(base.matches("[1-9]\\d{15}"), "a history begins at the microseconds since 1970, and not at " + base);
+        return fresh.withNodes(fresh.nodes().stream()
+                        .filter(node -> node.role() != Role.GATEWAY)
+                        .toList())
+                .withSetting(ClusterSetting.HISTORY_BASE.name(), base);
+    }
+
+    /** Loads a cluster that {@linkplain #awaiting awaits} it, and has its own settings and password. Its gateways join with the next apply. */
+    public void fill(LocalCluster cluster, Consumer<String> progress) throws IOException {
+        try (Steering steering = new Steering(cluster, progress)) {
+            require(
+                    ClusterFolder.awaitsGateways(steering.refresh()),
+                    "this cluster has taken clients, so it can't be restored into");
+            require(
+                    cluster.config().foundingSources().equals(original.sources()),
+                    "the backup needs a cluster with the sources " + original.sources());
+            requireBeyondBackup(cluster.config().get(ClusterSetting.HISTORY_BASE));
+            backup.verifyRows();
+            steering.awaitReady(namesOf(cluster), Map.of());
+            steering.raiseVersion();
+        }
+        LocalCluster raised = LocalCluster.open(cluster.folder().root());
+        try (Admin admin = new Admin(raised.config())) {
+            require(
+                    Series.begin(admin),
+                    "an earlier restore has loaded part of this cluster: begin again, with empty folders");
+        }
+        loadElsewhere(raised, progress);
+    }
+
     private ClusterConfig configOf(List<NodeSpec> nodes) {
         ClusterConfig fresh = ClusterConfig.of(nodes);
         return new ClusterConfig(fresh.version(), fresh.secret(), false, original.settings(), fresh.nodes())
@@ -150,6 +182,10 @@ public final class NewHistory {
         try (Steering steering = new Steering(cluster, progress)) {
             steering.awaitReady(namesOf(cluster), Map.of());
         }
+        loadElsewhere(cluster, progress);
+    }
+
+    private void loadElsewhere(LocalCluster cluster, Consumer<String> progress) throws IOException {
         cluster.awaitServing();
         progress.accept("Loading the backup");
         load(cluster.config());
@@ -194,8 +230,11 @@ public final class NewHistory {
      * The microseconds since 1970. They count faster than a source commits, so this is beyond every position of the old history, and of any earlier restore.
      */
     private long freshBase() {
+        return requireBeyondBackup(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+    }
+
+    private long requireBeyondBackup(long micros) {
         long last = Arrays.stream(manifest.frontier().positions()).max().orElse(0);
-        long micros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
         require(micros > last, "this machine's clock is behind that of the restore which began the backup's history");
         return micros;
     }

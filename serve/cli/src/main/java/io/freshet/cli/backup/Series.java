@@ -25,6 +25,13 @@ public record Series(long id) {
                 .series());
     }
 
+    /** Begins a new history's series, unless something has. */
+    static boolean begin(Admin admin) {
+        boolean isFirst = Backups.in(admin.controller().refreshCatalog().join()).isEmpty();
+        var _ = of(admin);
+        return isFirst;
+    }
+
     /** For the cluster's metrics. The backup stands without it, and then an alert comes too early at worst. */
     static void noteBackup(Admin admin) {
         try {

@@ -23,6 +23,12 @@ final class AgentCommand extends ClusterCommand {
     private @Nullable String machine;
 
     @Option(
+            names = "--probe-port",
+            paramLabel = "P",
+            description = "Answer /healthz there, and /readyz once this machine's nodes have caught up.")
+    private @Nullable Integer probePort;
+
+    @Option(
             names = "--check",
             description = "Only check that this release accepts the cluster file and speaks its version.")
     private boolean onlyChecks;
@@ -36,7 +42,7 @@ final class AgentCommand extends ClusterCommand {
             SpokenVersion.require(version, Versions.OF_THIS_BUILD);
             return;
         }
-        try (Agent agent = new Agent(cluster, machine, out())) {
+        try (Agent agent = new Agent(cluster, machine, probePort, out())) {
             Runtime.getRuntime().addShutdownHook(new Thread(agent::stopNodes));
             agent.run();
         }

@@ -25,6 +25,15 @@ final class ApplyCommand extends ClusterCommand {
     @Mixin
     private final SizeOptions size = new SizeOptions();
 
+    @Mixin
+    private final MachineOptions machines = new MachineOptions();
+
+    @Option(
+            names = "--only-shrink",
+            description =
+                    "Drain what the new layout has no room for, and add nothing: its new machines may not exist yet.")
+    private boolean onlyShrinks;
+
     @Option(
             names = "--new",
             description = "The cluster has never run: place its nodes, keeping any that the file lists.")
@@ -39,14 +48,15 @@ final class ApplyCommand extends ClusterCommand {
                 !isNew || !ClusterFolder.awaitsGateways(file),
                 "this is the file of a restore, which places its own nodes");
         if (written != null && (isNew || file.nodes().isEmpty())) {
-            found(cluster, size.over(written));
+            found(cluster, wish(written));
             return;
         }
         require(!isNew, "the cluster file has no layout to place nodes by");
         try (Steering steering = new Steering(cluster, out()::println)) {
             ClusterConfig now = steering.refresh();
             ClusterConfig refreshed = cluster().config();
-            Blueprint layout = size.over(Objects.requireNonNullElseGet(refreshed.layout(), () -> Placer.layoutOf(now)));
+            Blueprint wished = wish(Objects.requireNonNullElseGet(refreshed.layout(), () -> Placer.layoutOf(now)));
+            Blueprint layout = onlyShrinks ? Placer.within(wished, now) : wished;
             Placer.change(layout, now, size.replicas());
             if (written != null) {
                 refreshed.withLayout(layout).save(cluster.folder().configFile());
@@ -54,6 +64,11 @@ final class ApplyCommand extends ClusterCommand {
             steering.apply(layout, size.replicas());
         }
         out().printf("The cluster has %d nodes.%n", cluster().config().nodes().size());
+    }
+
+    private Blueprint wish(Blueprint usual) {
+        Blueprint sized = size.over(usual);
+        return machines.pools().isEmpty() ? sized : sized.on(machines.pools());
     }
 
     private void found(LocalCluster cluster, Blueprint layout) throws IOException {

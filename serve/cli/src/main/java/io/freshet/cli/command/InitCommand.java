@@ -7,9 +7,9 @@ import io.freshet.cli.cluster.ClusterFolder;
 import io.freshet.cli.cluster.Layout;
 import io.freshet.cli.machines.Host;
 import io.freshet.cli.machines.Placer;
-import io.freshet.cli.status.Logins;
 import io.freshet.runtime.config.Blueprint;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.Role;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -62,9 +62,13 @@ final class InitCommand extends ClusterCommand {
     @Option(names = "--allow-faults", description = "Let freshet fault, and the scenarios of freshet bench, work.")
     private boolean allowFaults;
 
+    @Mixin
+    private final IdentityOptions identity = new IdentityOptions();
+
     @Override
     void run() throws IOException {
-        require(!Files.exists(dir.resolve(ClusterConfig.FILE_NAME)), dir + " holds a cluster already");
+        boolean exists = Files.exists(dir.resolve(ClusterConfig.FILE_NAME));
+        require(!exists || identity.isGiven(), dir + " holds a cluster already");
         sources = Layout.named(sources);
         Layout.requireSourceNames(sources);
         Layout.requireCaptureGroups(captureGroups);
@@ -76,7 +80,7 @@ final class InitCommand extends ClusterCommand {
         int gateways = Math.max(Layout.USUAL_GATEWAYS, hosts.size() / MACHINES_PER_GATEWAY);
         Blueprint layout = size.over(new Blueprint(
                 pools, sources, Math.clamp(machines.zoneCount(), 2, 3), gateways, workers, gateways, port));
-        ClusterConfig config = Logins.withNewPassword(ClusterConfig.of(Placer.found(layout, List.of(), captureGroups)))
+        ClusterConfig config = identity.found(Placer.found(layout, List.of(), captureGroups))
                 .withLayout(layout)
                 .foundedNow()
                 .withAllowFaults(allowFaults);
@@ -84,11 +88,39 @@ final class InitCommand extends ClusterCommand {
             config = config.withSetting(setting.getKey(), setting.getValue());
         }
         config.checked();
+        if (exists) {
+            update(config);
+            return;
+        }
         ClusterFolder folder = ClusterFolder.create(dir);
         folder.found(config);
-        folder.saveUrl(config);
+        saveUrl(folder, config);
         out().printf(
                         "%d nodes are placed on %d machines. Copy %s to each, and run freshet agent there.%n",
                         config.nodes().size(), hosts.size(), folder.configFile());
+    }
+
+    private static void saveUrl(ClusterFolder folder, ClusterConfig config) throws IOException {
+        if (!ClusterFolder.awaitsGateways(config)) {
+            folder.saveUrl(config);
+        }
+    }
+
+    private void update(ClusterConfig wanted) throws IOException {
+        ClusterFolder folder = ClusterFolder.open(dir);
+        ClusterConfig file = ClusterConfig.load(folder.configFile());
+        require(
+                file.secret().equals(wanted.secret()),
+                dir + " holds another cluster: its secret is not that of --identity");
+        require(
+                file.foundingSources().equals(wanted.foundingSources()),
+                dir + " holds a cluster that was founded with the sources " + file.foundingSources());
+        ClusterConfig next = file.withSettings(wanted.settings());
+        for (ClusterSetting<Long> kept : List.of(ClusterSetting.HISTORY_FOUNDED, ClusterSetting.HISTORY_BASE)) {
+            next = next.withSetting(kept.name(), file.get(kept));
+        }
+        next.save(folder.configFile());
+        saveUrl(folder, next);
+        out().println("The cluster file is there already, and has these settings now.");
     }
 }

@@ -40,6 +40,12 @@ final class RestoreCommand extends ClusterCommand {
                     "Take the sources back too, as a new cluster in a new folder D: on this machine, or on --machines. Later commits are not in it, and old frontiers are refused.")
     private boolean newHistory;
 
+    @Option(
+            names = "--into-founded",
+            description =
+                    "Load the new history whose file init --identity has written in D, and whose agents are running.")
+    private boolean intoFounded;
+
     @Option(names = "--port", paramLabel = "P", description = "The new cluster's port, if not the old one's.")
     private @Nullable Integer port;
 
@@ -62,7 +68,13 @@ final class RestoreCommand extends ClusterCommand {
     private void restore(BackupFiles backup) throws IOException {
         List<Blueprint.Pool> pools = machines.pools();
         require(machines.zoneCount() == 0 || !pools.isEmpty(), "--zones needs --machines");
-        if (newHistory) {
+        if (intoFounded) {
+            require(
+                    !newHistory && port == null && pools.isEmpty(),
+                    "--into-founded takes the cluster as its file has it");
+            new NewHistory(backup).fill(clusterOfThisRelease(), out()::println);
+            out().println("The backup is loaded. Run freshet apply, for the gateways to join.");
+        } else if (newHistory) {
             NewHistory history = new NewHistory(backup);
             LocalCluster cluster = pools.isEmpty()
                     ? history.start(dir, history.layout().choosing(null, null, port))

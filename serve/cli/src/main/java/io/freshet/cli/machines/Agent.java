@@ -5,11 +5,13 @@ import static io.freshet.cli.CommandException.require;
 import io.freshet.cli.cluster.ClusterFolder;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.cluster.NodeProcesses;
+import io.freshet.cli.cluster.Poll;
 import io.freshet.cli.status.Admin;
 import io.freshet.controller.healing.Offers;
 import io.freshet.runtime.admin.Exits;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.Role;
 import io.freshet.runtime.real.ProcessImage;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -18,18 +20,20 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one machine's nodes running. It follows the membership, so it starts nodes that join and stops those that leave,
- * and it keeps the machine's cluster file up to date. It listens on no port.
+ * and it keeps the machine's cluster file up to date. It listens on no port but that of its probes, if it has one.
  *
  * <p>Nodes stop with it, unless it is killed outright. Then they run on, and the next agent takes them over. So does
  * the one that it becomes when its launcher leads to another release.
@@ -37,6 +41,10 @@ import org.jspecify.annotations.Nullable;
 public final class Agent implements AutoCloseable {
     private static final Duration TICK = Duration.ofMillis(100);
 
+    /** A little longer than a gateway takes to let its clients go. */
+    private static final Duration FOR_GATEWAYS = Duration.ofSeconds(13);
+
+    private static final Duration FOR_OTHERS = Duration.ofSeconds(3);
     private static final Duration RETRY_RELEASE = Duration.ofSeconds(10);
 
     private final ClusterFolder folder;
@@ -46,6 +54,8 @@ public final class Agent implements AutoCloseable {
     private final Admin admin;
     private final FileLock sole;
     private final Map<String, Ward> wards = new LinkedHashMap<>();
+    private final @Nullable Integer probePort;
+    private final @Nullable Probes probes;
     private volatile ClusterConfig config;
     private boolean closed;
     private long nextReleaseNanos = System.nanoTime();
@@ -76,7 +86,8 @@ public final class Agent implements AutoCloseable {
     }
 
     /** With a null {@code machine}, it is the one of the file's that has this host's name or one of its addresses. */
-    public Agent(LocalCluster cluster, @Nullable String machine, PrintWriter log) throws IOException {
+    public Agent(LocalCluster cluster, @Nullable String machine, @Nullable Integer probePort, PrintWriter log)
+            throws IOException {
         require(
                 !cluster.config().nodes().isEmpty(),
                 "the cluster file has no nodes yet: place them with freshet apply");
@@ -92,6 +103,8 @@ public final class Agent implements AutoCloseable {
         }
         this.admin = new Admin(config);
         admin.followMembership();
+        this.probePort = probePort;
+        this.probes = probePort == null ? null : new Probes(probePort, admin, this.machine, this::say);
     }
 
     /** Supervises until {@link #stopNodes}. */
@@ -104,16 +117,41 @@ public final class Agent implements AutoCloseable {
         }
     }
 
-    /** Ends {@link #run} too. Any thread may call it. */
+    /** Has the nodes hand their work over and end, and kills those that don't in time. It ends {@link #run} too. Any thread may call it. */
     public synchronized void stopNodes() {
         closed = true;
+        if (probes != null) {
+            probes.beginStopping();
+        }
+        // Clients may still need the others.
+        askToEnd(role -> role == Role.GATEWAY, FOR_GATEWAYS);
+        askToEnd(role -> role != Role.GATEWAY, FOR_OTHERS);
         processes.kill(List.copyOf(wards.keySet()));
+    }
+
+    private void askToEnd(Predicate<Role> chosen, Duration patience) {
+        List<Ward> leaving = wards.values().stream()
+                .filter(ward -> chosen.test(ward.spec.role()) && isAlive(ward))
+                .toList();
+        List<String> names = leaving.stream().map(ward -> ward.spec.name()).toList();
+        if (!names.isEmpty()) {
+            say("Stopping " + Steering.describe(names));
+            try {
+                admin.client().restart(names);
+                Poll.until(() -> leaving.stream().noneMatch(Agent::isAlive), patience);
+            } catch (IOException | IllegalArgumentException e) {
+                say("They can't hand their work over: " + e.getMessage());
+            }
+        }
     }
 
     /** After a failure of the agent's own, such as a full disk, its nodes run on. */
     @Override
     public synchronized void close() throws IOException {
         wards.clear();
+        if (probes != null) {
+            probes.close();
+        }
         admin.close();
         sole.channel().close();
     }
@@ -168,7 +206,11 @@ public final class Agent implements AutoCloseable {
                 throw new IOException(complaint.get());
             }
             say("Changing to the release in " + other.get() + ". Each node gets it when it next starts");
-            launcher.become(List.of("agent", dir, "--machine=" + machine));
+            List<String> arguments = new ArrayList<>(List.of("agent", dir, "--machine=" + machine));
+            if (probePort != null) {
+                arguments.add("--probe-port=" + probePort);
+            }
+            launcher.become(arguments);
         } catch (IOException e) {
             say("Not changing to the release in " + other.get() + ": " + e.getMessage());
             nextReleaseNanos = System.nanoTime() + RETRY_RELEASE.toNanos();

@@ -126,6 +126,16 @@ public final class Placer {
         return placer.joining;
     }
 
+    /** The part of a layout that the cluster has already. */
+    public static Blueprint within(Blueprint layout, ClusterConfig config) {
+        NodeCounts now = NodeCounts.of(config.nodes());
+        return layout.withCounts(
+                Math.min(layout.replicas(), now.replicas()),
+                Math.min(layout.shards(), now.shards()),
+                Math.min(layout.workers(), now.workers()),
+                Math.min(layout.gateways(), now.gateways()));
+    }
+
     /** The layout that drains none of the cluster's nodes. Its machines are the file's, or else those of its nodes. */
     public static Blueprint layoutOf(ClusterConfig config) {
         Blueprint written = config.layout();

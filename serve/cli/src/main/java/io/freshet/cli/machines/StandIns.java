@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Tells whether the nodes that stay can do without others. It never waits, so that all which an answer rests on is recent. */
 final class StandIns {
@@ -43,10 +44,19 @@ final class StandIns {
                 .or(() -> lackOfGateways(leaving));
     }
 
+    /** What keeps a replica from being as far as its source was a moment ago. */
+    Optional<String> lagOf(NodeSpec replica) {
+        Optional<Long> goal = goalOf(replica, () -> headOf(replica));
+        return goal.isPresent() && furthest(List.of(replica.name())).orElse(-1L) >= goal.get()
+                ? Optional.empty()
+                : Optional.of(replica.name() + " has yet to catch up with its source");
+    }
+
     /** A replica takes its kept log with it, so those that stay must have got as far. One that is cut off from its source stays ready. */
     private Optional<String> lagBehind(NodeSpec node, List<String> leaving) {
         ClusterConfig config = admin.config();
-        Optional<Long> goal = goalOf(node);
+        // A replica that doesn't say may have all that its source has.
+        Optional<Long> goal = goalOf(node, () -> furthest(List.of(node.name())).or(() -> headOf(node)));
         if (goal.isEmpty()) {
             return Optional.of(node.name() + " or its source to answer");
         }
@@ -71,16 +81,17 @@ final class StandIns {
                 : Optional.empty();
     }
 
-    /** A replica that doesn't say may have all that its source has. */
-    private Optional<Long> goalOf(NodeSpec replica) {
+    private Optional<Long> headOf(NodeSpec replica) {
+        return furthest(admin.config().active(Role.SOURCE).stream()
+                .filter(voter -> Objects.equals(voter.source(), replica.source()))
+                .map(NodeSpec::name)
+                .toList());
+    }
+
+    private Optional<Long> goalOf(NodeSpec replica, Supplier<Optional<Long>> fresh) {
         goals.values().removeIf(goal -> System.nanoTime() - goal.atNanos > MOST_LAG.toNanos());
         if (!goals.containsKey(replica.name())) {
-            furthest(List.of(replica.name()))
-                    .or(() -> furthest(admin.config().active(Role.SOURCE).stream()
-                            .filter(voter -> Objects.equals(voter.source(), replica.source()))
-                            .map(NodeSpec::name)
-                            .toList()))
-                    .ifPresent(position -> goals.put(replica.name(), new Goal(position, System.nanoTime())));
+            fresh.get().ifPresent(position -> goals.put(replica.name(), new Goal(position, System.nanoTime())));
         }
         return Optional.ofNullable(goals.get(replica.name())).map(Goal::position);
     }

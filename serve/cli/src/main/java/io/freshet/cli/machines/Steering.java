@@ -213,10 +213,14 @@ public final class Steering implements AutoCloseable {
                 spreadClients();
             }
         }
-        await(() -> controller.catalog().views().stream()
-                .filter(view -> !controller.isSettled(view.id()) && !isStopped(view.id()))
-                .findFirst()
-                .map(view -> "the standby of " + view.name()));
+        await(() -> unsettled(controller).map(view -> "the standby of " + view.name()));
+    }
+
+    /** A view that has yet to get its standby, and can. */
+    static Optional<ViewDef> unsettled(ControllerClient controller) {
+        return controller.catalog().views().stream()
+                .filter(view -> !controller.isSettled(view.id()) && controller.breakage(view.id()) == null)
+                .findFirst();
     }
 
     /**

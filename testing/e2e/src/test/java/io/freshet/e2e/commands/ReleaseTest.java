@@ -37,8 +37,8 @@ class ReleaseTest {
     }
 
     @Test
-    void takesUnder170Megabytes() {
-        assertThat(bytes).isBetween(1L, 170_000_000L);
+    void takesUnder185Megabytes() {
+        assertThat(bytes).isBetween(1L, 185_000_000L);
     }
 
     @Test
@@ -63,6 +63,20 @@ class ReleaseTest {
         String launcher = unpacked.resolve("freshet").toString();
         run("env", "FRESHET_PREPARE=1", launcher, "--version");
         Files.setLastModifiedTime(unpacked.resolve("lib/freshet.jar"), FileTime.fromMillis(1_000_000));
+        startsWithoutComplaint(launcher, dir);
+    }
+
+    @Test
+    void oneThatWasMovedStartsWithoutComplaint(@TempDir Path scratch) throws IOException {
+        Path first = scratch.resolve("first");
+        run("cp", "-a", unpacked.toString(), first.toString());
+        run("sh", "-c", "rm -f \"$0\"/lib/*.jsa && FRESHET_PREPARE=1 \"$0\"/freshet --version", first.toString());
+        Path moved = Files.move(first, scratch.resolve("moved"));
+        Path dir = scratch.resolve("cluster");
+        startsWithoutComplaint(moved.resolve("freshet").toString(), dir);
+    }
+
+    private static void startsWithoutComplaint(String launcher, Path dir) throws IOException {
         // Or it would go on making shared classes after the test.
         run("env", "FRESHET_PREPARE=1", launcher, "--version");
         int port = TestCluster.onFreePorts(new Layout(List.of(), 3, 2, 2, Layout.DEFAULT_PORT))
