@@ -32,6 +32,12 @@ The gate leaves a replica that lacks a position, but pieces have none. A reader 
 
 A holder first looked for the seal among the pushed entries, and missed it whenever the worker had been short of room. The last 64 seals are now kept apart.
 
+## When to begin
+
+At full size, making the shadows takes 1.5 to 3 s, which is as long as logging a million rows. So a transaction is begun once its statements have changed enough rows, before its commit.
+But it may never commit, and groups prepare transactions in the order of their beginnings. A scan could tell when it is nearly done, and a `COPY` can't. So an early beginning is aborted after 6 s, and made again at the commit.
+Its gain has not been timed.
+
 ## Drafts of PostgreSQL's
 
 The invariant is PostgreSQL's row locks there, and a savepoint that is rolled back releases them without a word in the stream. Capture knew that the draft was spoiled, but logged nothing until much later.

@@ -5,8 +5,8 @@ import java.util.List;
 /**
  * A transaction that is being logged in pieces, has not ended, and is worth {@linkplain SourceChanges.Reader#readAhead reading ahead}.
  *
- * @param tables the ids of those that it changes
- * @param rows about how many it changes in all
+ * @param tables the ids of those that it changes, as far as is known
+ * @param rows about how many it changes in all, or so far if its statements still run
  * @param loggedThrough the sequence number of the last of its entries that is committed
  * @param isLogged whether only its seal is missing
  */

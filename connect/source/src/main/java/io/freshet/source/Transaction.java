@@ -43,7 +43,7 @@ public interface Transaction {
     /** Has the commit take its place among others' writes, even if it has no write to send. Call it just before {@link #commit}. */
     void countAsWrite();
 
-    /** Says whether the commit waits for views to compute it first. Call it just before {@link #commit}. */
+    /** Says whether the commit waits for views to compute it first. The last call before {@link #commit} decides. */
     void prepare(Prepare wish);
 
     /** Has the commit logged under this id, even if it changes nothing. Call it just before {@link #commit}. */

@@ -160,6 +160,28 @@ class SideBySideTest {
     }
 
     @Test
+    void anOpenTransactionIsListedEarlyButNotForLong() {
+        Transaction prompt = source.writer.begin();
+        source.execute(prompt, BIG);
+        source.sim.runUntil(() -> !open.isEmpty(), PROMPT);
+        BigTransaction.Id early = open.getFirst().id();
+        prompt.commit(List.of(newRows(10)), _ -> {});
+        source.sim.runUntil(() -> open.getFirst().isLogged());
+        assertThat(open).extracting(BigTransaction::id).containsExactly(early);
+        assertThat(open.getFirst().rows()).isEqualTo(BIG_ROWS + 10);
+        source.probe.releaseSeal(early);
+        source.sim.runUntil(() -> open.isEmpty());
+
+        Transaction idle = source.writer.begin();
+        source.execute(idle, BIG);
+        source.sim.runUntil(() -> !open.isEmpty(), PROMPT);
+        source.sim.runUntil(() -> open.isEmpty(), Duration.ofSeconds(7));
+        holds = false;
+        assertThat(state(source.commit(idle))).isEqualTo("ok");
+        assertThat(count(source.commit("SELECT * FROM s.t WHERE n = 2"))).isEqualTo(BIG_ROWS);
+    }
+
+    @Test
     void aTransactionMayAskToBePreparedOrNot() {
         Transaction off = source.writer.begin();
         off.prepare(Prepare.OFF);

@@ -23,15 +23,14 @@ final class PieceLog {
     private static final int MOST_UNPACED_IN_FLIGHT = 6;
 
     private final Env env;
-    private final @Nullable PiecePace pace;
     private final Proposer proposer;
     private final Preparations preparations;
     private final Workspace workspace;
     private final boolean isPrepared;
-    private final Runnable onNews;
     private final boolean isNamed = ClusterVersion.spoken() >= 7;
-    private final List<Long> tables = new ArrayList<>();
     private final RowBuilder piece = new RowBuilder();
+    private @Nullable PiecePace pace;
+    private Runnable onNews = () -> {};
     private Preparations.@Nullable Preparation preparation;
 
     /** The sequence number of its first entry, once that is committed. */
@@ -42,20 +41,31 @@ final class PieceLog {
     private int inFlight;
     private boolean hasEnded;
 
-    /** @param onNews is run when there may be room for more, or the seal may go */
-    PieceLog(Env env, PrimaryParts parts, Workspace workspace, boolean isPaced, boolean isPrepared, Runnable onNews) {
+    /** Begins the transaction, whose workspace may yet grow. */
+    PieceLog(Env env, PrimaryParts parts, Workspace workspace, boolean isPrepared) {
         this.env = env;
-        this.pace = isPaced ? parts.pace() : null;
         this.proposer = parts.proposer();
         this.preparations = parts.preparations();
         this.workspace = workspace;
         this.isPrepared = isPrepared;
-        this.onNews = onNews;
-        workspace.forEachWrittenTable(table -> tables.add(table.id()));
         if (isNamed) {
-            // A piece that is read ahead must lie behind every commit whose rows it starts from.
-            proposer.flush();
             proposer.log(new LogEntry.Begin(), this::onBegun);
+        }
+    }
+
+    /**
+     * The workspace is final, and its changes follow.
+     *
+     * @param pacedBy null if they are too few to be paced
+     * @param listener is run when there may be room for more, or the seal may go
+     */
+    void open(@Nullable PiecePace pacedBy, Runnable listener) {
+        pace = pacedBy;
+        onNews = listener;
+        // A piece that is read ahead must lie behind every commit whose rows it starts from.
+        proposer.flush();
+        if (preparation != null) {
+            preparation.onGrown(tables(), workspace.loggedRows());
         }
     }
 
@@ -95,7 +105,7 @@ final class PieceLog {
 
     LogEntry.Seal seal(Receipt receipt) {
         end();
-        return new LogEntry.Seal(start, List.of(receipt), isNamed ? tables : null);
+        return new LogEntry.Seal(start, List.of(receipt), isNamed ? tables() : null);
     }
 
     void abort() {
@@ -105,6 +115,12 @@ final class PieceLog {
         } else if (start != 0) {
             proposer.propose(new LogEntry.Abort(start));
         }
+    }
+
+    private List<Long> tables() {
+        List<Long> tables = new ArrayList<>();
+        workspace.forEachWrittenTable(table -> tables.add(table.id()));
+        return tables;
     }
 
     private void end() {
@@ -121,7 +137,7 @@ final class PieceLog {
             abort();
         } else if (isPrepared) {
             BigTransaction.Id id = new BigTransaction.Id(start, point.lineage());
-            preparation = preparations.begin(id, tables, workspace.loggedRows(), onNews);
+            preparation = preparations.begin(id, tables(), workspace.loggedRows(), () -> onNews.run());
         }
         onNews.run();
     }

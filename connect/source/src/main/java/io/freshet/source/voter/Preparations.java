@@ -42,7 +42,7 @@ final class Preparations {
     /** One transaction's. */
     final class Preparation {
         private final Runnable onFree;
-        private final long begunNanos = env.nanoTime();
+        private long begunNanos = env.nanoTime();
         private BigTransaction state;
         private long heldUntilNanos = begunNanos + (watchers.isEmpty() ? 0 : FIRST_HOLD.toNanos());
         private long lastNanos;
@@ -51,6 +51,16 @@ final class Preparations {
         private Preparation(BigTransaction state, Runnable onFree) {
             this.state = state;
             this.onFree = onFree;
+        }
+
+        /** It was begun early, and its pieces start now. */
+        void onGrown(List<Long> tables, long rows) {
+            state = new BigTransaction(state.id(), tables, rows, 0, state.loggedThrough(), false);
+            begunNanos = env.nanoTime();
+            if (!watchers.isEmpty()) {
+                heldUntilNanos = Math.max(heldUntilNanos, begunNanos + FIRST_HOLD.toNanos());
+            }
+            report();
         }
 
         /** One more of its entries is committed. */

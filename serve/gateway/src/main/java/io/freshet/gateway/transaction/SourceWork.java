@@ -330,7 +330,6 @@ public final class SourceWork {
         if (id != null) {
             transaction(target).identify(id);
         }
-        transaction(target).prepare(settings.prepare());
         if (tied) {
             transaction(target).countAsWrite();
         }
@@ -429,6 +428,7 @@ public final class SourceWork {
             begun.insist(patience);
             return begun;
         });
+        part.prepare(settings.prepare());
         part.takeTurns(open.size() == 1);
         return part;
     }
