@@ -27,3 +27,9 @@ The merge of a big transaction used to wait 4 s, to leave the cores to the views
 | `UPDATE` of 11 million | 222 s | 613 ms, and 1,068 in the 5 s after it | 112 ms |
 
 That `UPDATE` spent 13% of the loop's samples looking up keys that it was about to write for the first time, and 17% looking up old rows one by one. Both lookups are gone, as is the one for each staged row. That has not been timed.
+
+## Why commits waited 38 s beside ten million rows
+
+### A question for a whole machine
+
+With the changes below, where does a statement of a million rows spend its time, and which threads are busy when the views are furthest behind? It needs every node's log and a profile of the same seconds, on quiet cores.

@@ -84,6 +84,11 @@ public final class MapImage implements RowMapView {
         return floor > 0 || slot() != null ? null : spilled;
     }
 
+    /** Whether a lookup may have to go to disk. */
+    public boolean hasSpilled() {
+        return spilled != null;
+    }
+
     /** What lies over {@link #ownFiles}, the topmost first. A removed key has an empty value. */
     public List<RowMapView> inMemory() {
         return layers.stream()

@@ -30,6 +30,12 @@ public final class SpillingMap implements RowMap {
     private RowMap rows;
     private long reservedBytes;
 
+    /** Whether it is {@link #passing}. If so, no key of its has a {@linkplain Spilled#rankOf rank} outside these two. */
+    private boolean isPassing;
+
+    private long lowestRank = Long.MAX_VALUE;
+    private long highestRank = Long.MIN_VALUE;
+
     /** Null until the map first spills. */
     private @Nullable Lower lower;
 
@@ -85,6 +91,25 @@ public final class SpillingMap implements RowMap {
         this.rows = rows;
     }
 
+    /**
+     * Takes over an empty map for one transaction's changes. It spills before the tables do, whose rows every commit needs. Those commits
+     * also search it, and read nothing if their keys lie above or below all of its own.
+     */
+    public static SpillingMap passing(RowMap empty) {
+        SpillingMap map = new SpillingMap(empty);
+        map.isPassing = true;
+        return map;
+    }
+
+    /** It is no longer {@link #passing}. */
+    public void stay() {
+        isPassing = false;
+    }
+
+    boolean isPassing() {
+        return isPassing;
+    }
+
     @Override
     public long size() {
         return lower == null ? rows.size() : lower.size;
@@ -102,7 +127,7 @@ public final class SpillingMap implements RowMap {
 
     @Override
     public @Nullable Slice get(Slice key) {
-        return reader().get(key);
+        return surelyLacks(key) ? null : reader().get(key);
     }
 
     @Override
@@ -123,7 +148,7 @@ public final class SpillingMap implements RowMap {
     @Override
     public boolean remove(Slice key) {
         if (lower == null) {
-            return rows.remove(key);
+            return !surelyLacks(key) && rows.remove(key);
         }
         Slice old = get(key);
         if (old != null) {
@@ -134,6 +159,7 @@ public final class SpillingMap implements RowMap {
 
     @Override
     public long addCount(long place, Slice key, long diff) {
+        Check.that(!isPassing, "a passing map was given counts");
         return lower == null ? rows.addCount(place, key, diff) : RowMap.super.addCount(place, key, diff);
     }
 
@@ -184,6 +210,7 @@ public final class SpillingMap implements RowMap {
 
     /** The same, for a caller that may know that every key is new. */
     public Filler filler(long entries, long bytes, boolean allNew) {
+        Check.that(!isPassing, "a passing map was filled");
         Filler inMemory = rows.filler(entries, bytes);
         Lower below = lower;
         if (below == null) {
@@ -331,6 +358,14 @@ public final class SpillingMap implements RowMap {
         layOn(Check.notNull(lower, "a frozen map's lower part"), List.of(), spilled);
     }
 
+    private boolean surelyLacks(Slice key) {
+        if (!isPassing) {
+            return false;
+        }
+        long rank = Spilled.rankOf(key);
+        return rank < lowestRank || rank > highestRank;
+    }
+
     private RowMapView reader() {
         return lower == null ? rows : lower.reader;
     }
@@ -343,6 +378,11 @@ public final class SpillingMap implements RowMap {
     }
 
     private void overwrite(Slice key, @Nullable Slice value) {
+        if (isPassing) {
+            long rank = Spilled.rankOf(key);
+            lowestRank = Math.min(lowestRank, rank);
+            highestRank = Math.max(highestRank, rank);
+        }
         if (value == null) {
             rows.remove(key);
         } else {

@@ -29,6 +29,9 @@ public final class Storage {
     /** Each map on disk has files and caches of its own, so one under this share of the memory isn't worth them. */
     private static final int LEAST_SPILLED_SHARE = 256;
 
+    /** A {@linkplain SpillingMap#passing passing} map that has this share of the memory spills before any bigger one. */
+    private static final int LEAST_PASSING_SHARE = 32;
+
     /** Once there are this many on disk, only a map of the following share of the memory is. The others go into {@link Packs}. */
     private static final int MANY_ON_DISK = 64;
 
@@ -168,7 +171,10 @@ public final class Storage {
         Census census = new Census();
         owners.forEach(owner -> owner.forEachMap(census));
         long allowed = limit.getAsLong();
-        limitBytes = Math.clamp(allowed - census.spilledBytes / 2, Math.min(allowed, WRITE_BUFFER_BYTES), allowed);
+        limitBytes = Math.clamp(
+                allowed - (census.spilledBytes - census.passingSpilledBytes) / 2,
+                Math.min(allowed, WRITE_BUFFER_BYTES),
+                allowed);
         heapBytes = census.heapBytes;
         unmeasuredBytes = 0;
         if (!census.onDisk.containsAll(onDisk)) {
@@ -202,7 +208,13 @@ public final class Storage {
     }
 
     private void spill(Census census, SpillingMap biggest) {
-        if (biggest.hasOwnFiles() || !fitsAPack(biggest) || (isWorthFiles(census) && onDisk.size() < MANY_ON_DISK)) {
+        SpillingMap passing = census.biggestPassing;
+        if (passing != null && passing.heapBytes() > limitBytes / LEAST_PASSING_SHARE && onDisk.size() < MANY_ON_DISK) {
+            busy = true;
+            passing.spill(env, this::onIdle, failure -> onUnwritten(List.of(passing), failure));
+        } else if (biggest.hasOwnFiles()
+                || !fitsAPack(biggest)
+                || (isWorthFiles(census) && onDisk.size() < MANY_ON_DISK)) {
             busy = true;
             biggest.spill(env, this::onIdle, failure -> onUnwritten(List.of(biggest), failure));
         } else {
@@ -253,6 +265,11 @@ public final class Storage {
         @Nullable
         SpillingMap biggest;
 
+        @Nullable
+        SpillingMap biggestPassing;
+
+        long passingSpilledBytes;
+
         @Override
         public void accept(SpillingMap map) {
             bytes += map.byteSize();
@@ -262,6 +279,9 @@ public final class Storage {
                 biggest = map;
                 biggestBytes = inMemory;
             }
+            if (map.isPassing() && (biggestPassing == null || inMemory > biggestPassing.heapBytes())) {
+                biggestPassing = map;
+            }
             DiskMap spilled = map.onDisk();
             boolean ownsFiles = true;
             if (!map.hasOwnFiles() && (spilled != null || inMemory > 0)) {
@@ -270,6 +290,7 @@ public final class Storage {
             }
             if (spilled != null && (onDisk.add(spilled) || !ownsFiles)) {
                 spilledBytes += map.byteSize();
+                passingSpilledBytes += map.isPassing() ? map.byteSize() : 0;
             }
         }
     }

@@ -161,6 +161,7 @@ final class Evictions {
             }
             if (multiplies
                     && step > 0
+                    && patience != Patience.FORESEEN
                     && operator.emitted() - emittedBefore - USUAL_FAN_OUT * fedRows * ranges > joinRows
                     && sparesAView(number)) {
                 evict(profiler.viewsOf(number));

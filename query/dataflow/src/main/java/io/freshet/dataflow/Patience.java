@@ -7,7 +7,9 @@ public enum Patience {
     /** An eviction costs them a fill. */
     USUAL(1000, 300),
     /** Another run publishes the other views, and this one is there for those that it gives up. */
-    LONG(15_000, 15_000);
+    LONG(15_000, 15_000),
+    /** The clock is passing very many rows, which are no input. An eviction would waste their shadow, so joins may give any number. */
+    FORESEEN(15_000, 15_000);
 
     final long nanos;
 

@@ -7,6 +7,7 @@ import io.freshet.source.state.TableView;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that a statement has to look at, a few hundred at a time. */
@@ -64,13 +65,23 @@ interface Candidates {
 
     /** Every row of a table. */
     final class All implements Candidates {
+        private static final long MOST_SHORT_ROWS = 16_384;
+
         private final RowBatch.Builder rows = RowBatch.builder();
         private final TableView table;
         private final boolean frozen;
         private final long paddingBytes;
+        private final long end;
         private long place;
+        private long scanned;
 
         All(TableView table, boolean frozen, long paddingBytes) {
+            this(table, frozen, paddingBytes, new Stretch(0, RowMapView.END));
+        }
+
+        private All(TableView table, boolean frozen, long paddingBytes, Stretch stretch) {
+            this.place = stretch.from();
+            this.end = stretch.to();
             this.paddingBytes = paddingBytes;
             this.table = table;
             this.frozen = frozen;
@@ -78,18 +89,32 @@ interface Candidates {
 
         @Override
         public boolean hasMore() {
-            return place < RowMapView.END;
+            return place < end;
         }
 
         @Override
         public RowBatch next(Turn turn) {
+            RowBatch page = nextPage();
+            turn.spend(1 + page.size(), page.byteSize() + page.size() * paddingBytes);
+            scanned += page.size();
+            return page;
+        }
+
+        RowBatch nextPage() {
             place = table.scanPage(
-                    place,
-                    RowMapView.END,
-                    paddingBytes,
-                    (_, row) -> rows.add(1, row.data(), row.offset(), row.length()));
-            turn.spend(1 + rows.size(), rows.byteSize() + rows.size() * paddingBytes);
+                    place, end, paddingBytes, (_, row) -> rows.add(1, row.data(), row.offset(), row.length()));
             return rows.build();
+        }
+
+        /** Whether the rest is worth other threads. Short scans stay on the loop, where few of them overlap and conflict. */
+        boolean isLong() {
+            return frozen && scanned > MOST_SHORT_ROWS;
+        }
+
+        /** What is left, in stretches of about so many bytes that any threads may read. */
+        Stream<All> split(long bytes) {
+            long count = RowMapView.END / table.placesOf(bytes) + table.entryCount() * paddingBytes / bytes;
+            return Stretch.cut(place, count).map(stretch -> new All(table, frozen, paddingBytes, stretch));
         }
 
         @Override

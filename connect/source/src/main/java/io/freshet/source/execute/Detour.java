@@ -35,7 +35,7 @@ public final class Detour {
     public void compute() {
         try {
             Supplier<?> work = Check.notNull(wanted, "the work of a detour");
-            Object value = Effort.until(this::checkWanted, () -> Allowance.within(work));
+            Object value = offLoop(work);
             outcome = () -> value;
         } catch (RuntimeException | StackOverflowError failure) {
             outcome = () -> {
@@ -48,6 +48,11 @@ public final class Detour {
     /** Makes {@link #compute} end soon. */
     public void abandon() {
         abandoned = true;
+    }
+
+    /** Runs some of the job's work on a thread that may take any time, unless the job is abandoned meanwhile. */
+    <T> T offLoop(Supplier<T> work) {
+        return Effort.until(this::checkWanted, () -> Allowance.within(work));
     }
 
     void beginTurn() {

@@ -8,6 +8,11 @@ interface Execution {
     /** Does what the turn allows, and says whether the statement has finished. A failure is a SqlException. */
     boolean advance(Turn turn);
 
+    /** Whether it can go on only when a {@linkplain Helpers helper} has finished. */
+    default boolean isWaiting() {
+        return false;
+    }
+
     /** Whether all that is left to do is to read an image. */
     default boolean onlyReadsAnImage() {
         return false;

@@ -26,6 +26,7 @@ public record ExecutionContext(
         IndexAdvisor advisor,
         ReturnedRows returned,
         List<PendingCommit> pending,
+        Helpers helpers,
         long maxTransactionBytes) {
 
     void checkWritten(long bytes) {

@@ -84,6 +84,11 @@ public final class Job {
         return error;
     }
 
+    /** Whether it can go on only when a {@linkplain Helpers helper} has finished. */
+    public boolean isWaiting() {
+        return running != null && running.execution().isWaiting();
+    }
+
     /** Whether the answer is already settled, although it is still being read from an image. */
     public boolean onlyReadsAnImage() {
         return next == calls.size() - 1

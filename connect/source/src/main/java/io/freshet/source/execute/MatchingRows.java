@@ -14,6 +14,9 @@ abstract class MatchingRows implements Execution {
     private final RowFinder finder;
     private @Nullable Candidates candidates;
 
+    /** Takes over from the candidates of a long scan. */
+    private @Nullable LongScan rest;
+
     /** The batch in hand, at either of the points where a detour may interrupt it. */
     private @Nullable RowBatch unfiltered;
 
@@ -58,14 +61,29 @@ abstract class MatchingRows implements Execution {
                 return false;
             }
             passed = RowBatch.EMPTY;
-            if (!candidates.hasMore() || !wantsMore()) {
+            if (!(rest == null ? candidates.hasMore() : rest.hasMore()) || !wantsMore()) {
                 return true;
             }
-            if (turn.isSpent()) {
+            if (rest == null && candidates instanceof Candidates.All all && all.isLong()) {
+                rest = new LongScan(inputs, all, rows -> finder.filter(rows, inputs.bindings()));
+            }
+            if (turn.isSpent() || isWaiting()) {
                 return false;
             }
-            unfiltered = candidates.next(turn);
+            if (rest == null) {
+                unfiltered = candidates.next(turn);
+            } else {
+                passed = rest.next(turn);
+            }
         }
+    }
+
+    @Override
+    public boolean isWaiting() {
+        return rest != null
+                && rest.isWaiting()
+                && passed.isEmpty()
+                && !inputs.detour().isNeeded();
     }
 
     /** SELECT. */

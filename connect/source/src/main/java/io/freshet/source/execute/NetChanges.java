@@ -6,18 +6,11 @@ import io.freshet.source.log.Changes;
 import io.freshet.source.state.Overlay;
 import io.freshet.source.state.Table;
 import io.freshet.source.state.TableView;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
-/** Reads out what a workspace changes, a page at a time, with the old rows. A row that ends as it began is left out. */
-public final class NetChanges {
-    /** Scanning so many rows on disk takes about as long as looking one up. */
-    private static final int ROWS_PER_LOOKUP = 6;
-
+/** Reads a workspace's changes out of the live tables. */
+public final class NetChanges implements ChangePages {
     private final List<TableWork> tables;
     private int index;
     private boolean oldRowsDeleted;
@@ -27,11 +20,12 @@ public final class NetChanges {
         this.tables = tables;
     }
 
+    @Override
     public boolean hasMore() {
         return index < tables.size();
     }
 
-    /** Visits the next few hundred changes. The visitor must not change the tables. */
+    @Override
     public void nextPage(Changes.Visitor visitor) {
         TableWork work = tables.get(index);
         boolean deleting = work.overlay().hidesTable() && !oldRowsDeleted;
@@ -45,6 +39,11 @@ public final class NetChanges {
         }
     }
 
+    /** The same changes, before any have been read, from helpers. That costs the tables an image each, so it is for long commits. */
+    public ChangePages offLoop(Helpers helpers) {
+        return new LongChanges(helpers, tables);
+    }
+
     private long deleteOldRows(Table table, Changes.Visitor visitor) {
         return table.view().scanPage(place, RowMapView.END, (key, row) -> visitor.visit(table.id(), key, row, null));
     }
@@ -54,33 +53,14 @@ public final class NetChanges {
         Overlay overlay = work.overlay();
         // A deleted row takes no room in the overlay, however long it is.
         long end = TableView.pageEnd(overlay.entries(), place, work.loggedBytes() / Math.max(1, work.loggedRows()));
-        Function<Slice, @Nullable Slice> oldRows = oldRowsUpTo(end, work);
+        boolean replacesRows = overlay.replacesRows();
         overlay.entries().scan(place, end, (key, value) -> {
-            Slice oldRow = oldRows.apply(key);
+            Slice oldRow = replacesRows ? table.get(key) : null;
             Slice newRow = Overlay.rowOf(value);
             if (!Objects.equals(oldRow, newRow)) {
                 visitor.visit(table.id(), key, oldRow, newRow);
             }
         });
         return end;
-    }
-
-    private Function<Slice, @Nullable Slice> oldRowsUpTo(long end, TableWork work) {
-        Table table = work.table();
-        Overlay overlay = work.overlay();
-        if (overlay.hidesTable() || overlay.onlyInserts()) {
-            return _ -> null;
-        }
-        if (!table.hasSpilled()
-                || table.rowCount() > ROWS_PER_LOOKUP * overlay.entries().size()
-                || table.byteSize() > ROWS_PER_LOOKUP * work.loggedBytes()) {
-            return table::get;
-        }
-        Map<Slice, Slice> page = new HashMap<>();
-        TableView rows = table.view();
-        for (long from = place; from < end; ) {
-            from = rows.scanPage(from, end, (key, row) -> page.put(key.copy(), row.copy()));
-        }
-        return page::get;
     }
 }

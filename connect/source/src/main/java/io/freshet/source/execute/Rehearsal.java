@@ -52,6 +52,7 @@ public final class Rehearsal {
                 new IndexAdvisor(_ -> {}, () -> {}),
                 new ReturnedRows(Long.MAX_VALUE),
                 List.of(),
+                (_, _) -> {},
                 Long.MAX_VALUE);
         List<Statement> statements = new ArrayList<>();
         for (int round = 0; round < ROUNDS; round++) {

@@ -5,6 +5,7 @@ import io.freshet.source.log.LogEntry;
 import io.freshet.source.log.RowBlock;
 import io.freshet.storage.Storage;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Merges big transactions and builds indexes, a page at a time, between the loop's other events. */
@@ -15,9 +16,16 @@ public final class Housekeeper {
     private final Env env;
     private final Storage storage;
     private final Supplier<Database> database;
+    private final BooleanSupplier mayWork;
     private boolean scheduled;
 
     public Housekeeper(Env env, Storage storage, Supplier<Database> database) {
+        this(env, storage, database, () -> true);
+    }
+
+    /** @param mayWork whether the loop has time for a page now */
+    public Housekeeper(Env env, Storage storage, Supplier<Database> database, BooleanSupplier mayWork) {
+        this.mayWork = mayWork;
         this.storage = storage;
         this.env = env;
         this.database = database;
@@ -42,7 +50,9 @@ public final class Housekeeper {
 
     private void work() {
         scheduled = false;
-        if (database.get().tidy()) {
+        if (!mayWork.getAsBoolean()) {
+            wake();
+        } else if (database.get().tidy()) {
             storage.noteWritten(PAGE_BYTES);
             wake();
         }

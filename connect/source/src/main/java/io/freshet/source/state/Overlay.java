@@ -21,7 +21,7 @@ public final class Overlay {
 
     /** An overlay with no changes yet. If it hides the table, the table is emptied first. */
     public Overlay(boolean hidesTable) {
-        this(new SpillingMap(), hidesTable, 0);
+        this(SpillingMap.passing(RowMap.inMemory()), hidesTable, 0);
     }
 
     Overlay(SpillingMap entries, boolean hidesTable, long addedRows) {
@@ -48,7 +48,7 @@ public final class Overlay {
         }
         long pieces = RowMapView.END / (furthest + 1);
         return new Overlay(
-                new SpillingMap(
+                SpillingMap.passing(
                         entries < LEAST_SAMPLE ? RowMap.inMemory() : RowMap.inMemory(entries * pieces, bytes * pieces)),
                 hidesTable,
                 0);
@@ -66,6 +66,11 @@ public final class Overlay {
     /** Whether none of its keys has a row in the table, so that there is no need to look. */
     public boolean onlyInserts() {
         return addedRows == entries.size();
+    }
+
+    /** Whether any of its entries may take the place of a row of the table's. */
+    public boolean replacesRows() {
+        return !hidesTable && !onlyInserts();
     }
 
     /** The changed keys. Read a value through {@link #rowOf}. */

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -239,11 +240,10 @@ public final class Table implements MapOwner {
     /** Merges a page of a big transaction, or else adds one to an index. Returns false if nothing was left to do. */
     public boolean tidy() {
         if (!unmerged.isEmpty()) {
-            boolean isNew = ofNewRows.contains(unmerged.getFirst());
-            mergedUpTo = unmerged.getFirst()
-                    .drainPage(
-                            mergedUpTo,
-                            (key, value) -> writeBase(key, isNew ? null : base.get(key), Overlay.rowOf(value)));
+            SpillingMap layer = unmerged.getFirst();
+            Function<Slice, @Nullable Slice> present = ofNewRows.contains(layer) ? _ -> null : replacedInPageOf(layer);
+            mergedUpTo = layer.drainPage(
+                    mergedUpTo, (key, value) -> writeBase(key, present.apply(key), Overlay.rowOf(value)));
             if (mergedUpTo == RowMapView.END) {
                 ofNewRows.remove(unmerged.removeFirst());
                 mergedUpTo = 0;
@@ -263,6 +263,13 @@ public final class Table implements MapOwner {
             }
         }
         return false;
+    }
+
+    /** Finds the base's rows for the page that is merged next. */
+    private Function<Slice, @Nullable Slice> replacedInPageOf(SpillingMap layer) {
+        long rows = (long) ((double) layer.size() * RowMapView.END / (double) (RowMapView.END - mergedUpTo));
+        long bytes = rows * (base.byteSize() / Math.max(1, base.size()) + 1);
+        return new TableView(List.of(base)).finder(mergedUpTo, layer.pageEnd(mergedUpTo), rows, bytes);
     }
 
     @Override
@@ -302,6 +309,7 @@ public final class Table implements MapOwner {
 
     void restore(SpillingMap newBase, List<SpillingMap> newUnmerged, long rows) {
         base = newBase;
+        base.stay();
         unmerged.clear();
         ofNewRows.clear();
         unmerged.addAll(newUnmerged);

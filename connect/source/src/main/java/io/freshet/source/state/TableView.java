@@ -5,8 +5,12 @@ import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
 import io.freshet.storage.MapImage;
 import io.freshet.storage.Spilled;
+import io.freshet.storage.SpillingMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record TableView(List<RowMapView> layers) {
     private static final long PAGE_BYTES = 1 << 20;
+
+    /** Scanning so many rows on disk takes about as long as looking one up. */
+    private static final int ROWS_PER_LOOKUP = 6;
 
     /**
      * Where a page of about a megabyte at most ends. A map's own pages hold some rows however long they are, but keys are
@@ -82,6 +89,37 @@ public record TableView(List<RowMapView> layers) {
             });
         }
         return end;
+    }
+
+    /**
+     * Finds the rows of keys whose places lie in a short range.
+     *
+     * @param rows how many are going to be sought in the whole table
+     * @param bytes about how long those are
+     */
+    public Function<Slice, @Nullable Slice> finder(long from, long to, long rows, long bytes) {
+        RowMapView base = layers.getLast();
+        boolean isOnDisk = base instanceof MapImage image
+                ? image.hasSpilled()
+                : base instanceof SpillingMap map && map.hasSpilled();
+        if (!isOnDisk || base.size() > ROWS_PER_LOOKUP * rows || base.byteSize() > ROWS_PER_LOOKUP * bytes) {
+            return this::get;
+        }
+        Map<Slice, Slice> found = new HashMap<>();
+        for (long place = from; place < to; ) {
+            place = scanPage(place, to, (key, row) -> found.put(key.copy(), row.copy()));
+        }
+        return found::get;
+    }
+
+    private @Nullable Slice get(Slice key) {
+        for (RowMapView layer : layers) {
+            Slice value = layer.get(key);
+            if (value != null) {
+                return Overlay.rowOf(value);
+            }
+        }
+        return null;
     }
 
     /** The rows at the bottom that have files of their own, if there are any and this is an image. */

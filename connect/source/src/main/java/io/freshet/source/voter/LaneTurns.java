@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shares the loop among the {@link Lane}'s jobs. In each round the short ones get one turn, first come first served, so that few of them
- * overlap and conflict. The long ones get another, each in its turn, unless the maps are short of room.
+ * overlap and conflict. The long ones get another, each in its turn, unless the maps are short of room or
+ * commits are queueing.
  */
 final class LaneTurns {
     /** One job at a time may gather more rows than this for its answer, since the heap has room for only one such. */
@@ -23,6 +24,7 @@ final class LaneTurns {
     private final Env env;
     private final Storage storage;
     private final RoomForRows roomForRows;
+    private final TimeSlice slice;
     private final List<LaneJob> jobs;
     private final BooleanSupplier startNext;
     private final BiConsumer<LaneJob, Turn> advance;
@@ -40,13 +42,14 @@ final class LaneTurns {
     LaneTurns(
             Env env,
             Storage storage,
-            RoomForRows roomForRows,
+            PrimaryParts parts,
             List<LaneJob> jobs,
             BooleanSupplier startNext,
             BiConsumer<LaneJob, Turn> advance) {
         this.env = env;
         this.storage = storage;
-        this.roomForRows = roomForRows;
+        this.roomForRows = parts.roomForRows();
+        this.slice = parts.slice();
         this.jobs = jobs;
         this.startNext = startNext;
         this.advance = advance;
@@ -118,6 +121,9 @@ final class LaneTurns {
         if (next == null) {
             return false;
         }
+        if (!slice.admitsBulk()) {
+            return true;
+        }
         lastLongAge = next.age;
         Turn turn = newTurn();
         serve(next, turn);
@@ -161,7 +167,7 @@ final class LaneTurns {
     }
 
     private boolean canGoOn(LaneJob job) {
-        if (job.away || job.awaitingLease || job.blocker != null) {
+        if (job.away || job.awaitingLease || job.blocker != null || job.job.isWaiting()) {
             return false;
         }
         if (job.bigCommit != null) {

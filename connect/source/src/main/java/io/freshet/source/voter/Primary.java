@@ -55,6 +55,11 @@ final class Primary {
         return acknowledgements.acknowledged();
     }
 
+    /** See {@link TimeSlice#admitsBulk}. */
+    boolean admitsBulk() {
+        return slice.admitsBulk();
+    }
+
     Link.Listener<WriterProtocol.Request> acceptWriter(WriterLink<WriterProtocol.Reply> link) {
         return new WriterSession(link, scheduler, continuity, slice);
     }

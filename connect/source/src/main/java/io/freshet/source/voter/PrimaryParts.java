@@ -10,4 +10,5 @@ record PrimaryParts(
         KeptWorkspaces kept,
         Preparations preparations,
         PiecePace pace,
-        RoomForRows roomForRows) {}
+        RoomForRows roomForRows,
+        TimeSlice slice) {}

@@ -109,6 +109,7 @@ final class Scheduler {
                 advisor,
                 new ReturnedRows(maxTransactionBytes),
                 new ArrayList<>(),
+                this::offload,
                 maxTransactionBytes);
         this.roomForRows = new RoomForRows(env, context.returned(), this::releaseWaiters);
         this.env = env;
@@ -120,7 +121,8 @@ final class Scheduler {
                 env, context, proposer, acknowledgements, kept, clearance, definitions, this::bytesBeside);
         this.pace = new PiecePace(env);
         this.preparations = new Preparations(env);
-        PrimaryParts parts = new PrimaryParts(context, proposer, committer, kept, preparations, pace, roomForRows);
+        PrimaryParts parts =
+                new PrimaryParts(context, proposer, committer, kept, preparations, pace, roomForRows, slice);
         this.lane = new Lane(env, storage, parts, this::holdBeforeLane, this::retry);
         this.expiry = new ExpiryCommits(env, housekeeper, parts, lane, continuity::takesRequests);
         this.pipelines = new Pipelines(context, proposer, committer, fences, preparations, lane::allowsAtOnce);
@@ -396,6 +398,18 @@ final class Scheduler {
                 }
             }
         }
+    }
+
+    private void offload(Runnable work, Runnable done) {
+        env.offloadBulk(
+                () -> {
+                    work.run();
+                    return true;
+                },
+                _ -> {
+                    done.run();
+                    lane.wake();
+                });
     }
 
     private void releaseWaiters() {

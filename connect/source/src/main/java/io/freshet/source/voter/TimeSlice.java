@@ -12,13 +12,18 @@ import java.util.Deque;
 final class TimeSlice {
     private static final long NANOS = Duration.ofMillis(3).toNanos();
 
+    /** While requests queue, bulk work gets a turn this often. */
+    private static final long BULK_SPACING_NANOS = Duration.ofMillis(10).toNanos();
+
     private final Env env;
     private final Deque<Runnable> postponed = new ArrayDeque<>();
     private boolean started;
     private long startNanos;
+    private long bulkNanos;
 
     TimeSlice(Env env) {
         this.env = env;
+        this.bulkNanos = env.nanoTime();
     }
 
     /** Whether work should be postponed. The first call in a turn starts the slice. */
@@ -29,6 +34,14 @@ final class TimeSlice {
             env.execute(() -> started = false);
         }
         return env.nanoTime() - startNanos > NANOS;
+    }
+
+    /** Whether a long job or a merge may have a turn now. They get the time that requests leave, and a little in any case. */
+    boolean admitsBulk() {
+        long now = env.nanoTime();
+        boolean admits = postponed.isEmpty() || now - bulkNanos > BULK_SPACING_NANOS;
+        bulkNanos = admits ? now : bulkNanos;
+        return admits;
     }
 
     /** Runs the work in a later turn, after whatever was postponed before it. */

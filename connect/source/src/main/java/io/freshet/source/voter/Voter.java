@@ -46,7 +46,8 @@ public final class Voter implements StateMachine<LogPoint> {
         this.database = emptyDatabase(env);
         this.window = EntryWindow.ofVoter(env);
         this.group = ReplicatedGroup.start(env, this);
-        this.housekeeper = new Housekeeper(env, group.storage(), () -> database);
+        this.housekeeper =
+                new Housekeeper(env, group.storage(), () -> database, () -> primary == null || primary.admitsBulk());
         group.serveWriters(WriterProtocol.PROTOCOL, link -> primary().acceptWriter(link));
         group.serve(ProbeProtocol.PROTOCOL, link -> primary().acceptProbe(link));
         group.serve(WitnessProtocol.PROTOCOL, link -> primary().acceptWitness(link));

@@ -51,6 +51,7 @@ public final class RunMemory {
     private final Map<Work, Integer> running = new EnumMap<>(Work.class);
     private final Set<RunSet> waitingForThread = new LinkedHashSet<>();
     private final List<Runnable> waitingForRoom = new ArrayList<>();
+    private final Chores chores;
     private long heapBytes;
     private long unmeasuredBytes;
 
@@ -67,6 +68,7 @@ public final class RunMemory {
         this.env = env;
         this.limitBytes = limitBytes;
         this.views = views;
+        this.chores = new Chores(env);
         this.mostAtOnce = Math.clamp(env.pool().threads() / 2, 2, 8);
         env.every(PERIOD, () -> {
             views.get().forEach(view -> view.runs().onTick());
@@ -82,6 +84,7 @@ public final class RunMemory {
     /** Whether rows that nobody awaits yet may be added: there is a thread to sort them, and they would not make others wait for the disk. */
     public boolean hasRoomToSpare() {
         return running.getOrDefault(Work.SORT, 0) < mostAtOnce
+                && chores.isEmpty()
                 && (heapBytes <= limitBytes + limitBytes / 8 || (!isSpilling && reservedBytes == 0));
     }
 
@@ -92,6 +95,10 @@ public final class RunMemory {
         } else {
             waitingForRoom.add(action);
         }
+    }
+
+    Chores chores() {
+        return chores;
     }
 
     void noteAdded(long bytes) {

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,9 @@ final class RunSet {
     private static final double BUSY_RATIO = 5;
 
     private static final double RESTING_RATIO = 1 / 8.0;
+
+    /** A big step's runs are merged only once its subscribers have had their rows. */
+    private static final Duration AFTER_A_BIG_STEP = Duration.ofMillis(500);
 
     private final Env env;
     private final RunMemory memory;
@@ -113,11 +117,18 @@ final class RunSet {
         }
     }
 
-    /** Takes over the runs of a set that {@linkplain #isSorted is sorted}, and leaves it empty. It reads no row. */
+    /** Takes over the runs of a set that {@linkplain #isSorted is sorted}, and leaves it empty. It reads no row, and merges none yet. */
     void absorb(RunSet other) {
         Check.that(other.isSorted(), "a set with %d unsorted bytes was absorbed", other.byteSize() - other.rowBytes);
         reserved.addAll(other.reserved);
-        addRuns(other.runs);
+        // Hundreds of views may do this in one turn, and their subscribers are waiting.
+        setRuns(Stream.concat(runs.stream(), other.runs.stream()).toList());
+        quietTicks = 0;
+        if (keys.stream().allMatch(this::isBuilt)) {
+            env.schedule(AFTER_A_BIG_STEP, () -> memory.chores().add(this::tidy));
+        } else {
+            tidySoon();
+        }
         other.reserved.clear();
         other.setRuns(List.of());
         other.heir = this;
@@ -126,11 +137,6 @@ final class RunSet {
     /** Whether all its rows are in runs. */
     boolean isSorted() {
         return unsorted.byteSize() == 0 && sorting.isEmpty();
-    }
-
-    /** Whether the loop can add it all up. */
-    boolean isLight() {
-        return byteSize() <= LIGHT_BYTES;
     }
 
     /** Changes that add up to all its rows. */
@@ -241,6 +247,15 @@ final class RunSet {
             }
         }
         merge();
+    }
+
+    /** Does {@link #sortAll} when the loop has time, if it is still wanted then. */
+    void sortAllSoon(BooleanSupplier isWanted) {
+        memory.chores().add(() -> {
+            if (isWanted.getAsBoolean()) {
+                sortAll();
+            }
+        });
     }
 
     void sortAll() {

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * files.
  */
 public final class ViewContents {
+    /** So much is sorted, merged or added up on the loop, in about a millisecond. */
+    public static final long LIGHT_BYTES = RunSet.LIGHT_BYTES;
+
     private final Env env;
     private final RunSet rows;
     private final ViewIndexes indexes;
@@ -87,9 +90,13 @@ public final class ViewContents {
         return rows.isSorted();
     }
 
-    /** Whether more is unsorted than the loop may sort. */
-    public boolean hasMuchUnsorted() {
-        return rows.unsortedBytes() > RunSet.LIGHT_BYTES;
+    /** Sorts its rows when the loop has time, if that is still wanted then. */
+    public void sortAllSoon(BooleanSupplier isWanted) {
+        rows.sortAllSoon(isWanted);
+    }
+
+    public long unsortedBytes() {
+        return rows.unsortedBytes();
     }
 
     /** Changes that add up to all its rows and errors. They have no bags. */
@@ -99,9 +106,9 @@ public final class ViewContents {
                 : rows.all().plus(Changes.of(errors.snapshot().toList()));
     }
 
-    /** Each of its rows and errors once, if they are so few that the loop can add them up. */
-    public @Nullable List<RowBatch> addedUpIfLight() {
-        if (!rows.isLight()) {
+    /** Each of its rows and errors once, unless they take over so many bytes. */
+    public @Nullable List<RowBatch> addedUpWithin(long bytes) {
+        if (rows.byteSize() > bytes) {
             return null;
         }
         Changes all = all();

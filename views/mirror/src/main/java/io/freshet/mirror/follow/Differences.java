@@ -14,8 +14,17 @@ import org.jspecify.annotations.Nullable;
 /** What one view has been sent ahead: the parts of its staged step, and those of its fork. */
 final class Differences {
     enum Kind {
-        STAGED,
-        FORKED
+        STAGED(ViewContents.LIGHT_BYTES),
+
+        /** Hundreds of forks are switched in one turn of the loop. */
+        FORKED(16 << 10);
+
+        /** A difference of up to this size is added up and routed as a small step. A bigger one is sorted ahead. */
+        final long smallBytes;
+
+        Kind(long smallBytes) {
+            this.smallBytes = smallBytes;
+        }
     }
 
     /** A difference that the store has made the view's next step. */
@@ -34,7 +43,7 @@ final class Differences {
     void add(Kind kind, int index, RowBatch part) {
         if (index == 0) {
             drop(kind);
-            open.put(kind, new IncomingDifference(env, empty.get()));
+            open.put(kind, new IncomingDifference(env, empty.get(), kind.smallBytes));
         }
         Check.notNull(open.get(kind), "the difference of a part").add(index, part);
     }

@@ -5,6 +5,7 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.mirror.contents.ViewContents;
 import io.freshet.runtime.Env;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,11 +17,13 @@ final class IncomingDifference {
     private static final Duration PAUSE = Duration.ofMillis(20);
 
     private final Env env;
+    private final long smallBytes;
     private @Nullable ViewContents rows;
     private int parts;
     private boolean isWatchingForPause;
 
-    IncomingDifference(Env env, ViewContents rows) {
+    IncomingDifference(Env env, ViewContents rows, long smallBytes) {
+        this.smallBytes = smallBytes;
         this.env = env;
         this.rows = rows;
     }
@@ -29,6 +32,12 @@ final class IncomingDifference {
     @Nullable
     ViewContents rows() {
         return rows;
+    }
+
+    /** Each of its rows once, if they are few. */
+    @Nullable
+    List<RowBatch> addedUpIfSmall() {
+        return rows == null ? null : rows.addedUpWithin(smallBytes);
     }
 
     void add(int index, RowBatch part) {
@@ -46,7 +55,7 @@ final class IncomingDifference {
     }
 
     private void watchForPause() {
-        if (!isWatchingForPause && rows != null && rows.hasMuchUnsorted()) {
+        if (!isWatchingForPause && rows != null && rows.unsortedBytes() > smallBytes) {
             isWatchingForPause = true;
             int seen = parts;
             env.schedule(PAUSE, () -> {
@@ -54,7 +63,7 @@ final class IncomingDifference {
                 if (parts > seen) {
                     watchForPause();
                 } else if (rows != null) {
-                    var _ = rows.sortAll();
+                    rows.sortAllSoon(() -> rows != null);
                 }
             });
         }
