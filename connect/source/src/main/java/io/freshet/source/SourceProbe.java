@@ -134,6 +134,11 @@ public interface SourceProbe {
         return false;
     }
 
+    /** If its hold stops commits, and it can be read as the instant instead: its transactions a second. Otherwise 0. */
+    default long transactionRate() {
+        return 0;
+    }
+
     /** Disconnects for good. No callback runs after this. */
     void close();
 
@@ -146,7 +151,7 @@ public interface SourceProbe {
          */
         void confirm(Consumer<Verdict> verdict);
 
-        /** The same for a source that {@link #canBeTheInstant}, and was asked round one only when all others had answered it. */
+        /** The same for a source that {@link #canBeTheInstant} or has a {@link #transactionRate}, and was asked round one only when all others had answered it. */
         default void confirmAsTheInstant(Consumer<Verdict> verdict) {
             confirm(verdict);
         }

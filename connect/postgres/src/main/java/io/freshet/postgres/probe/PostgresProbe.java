@@ -153,6 +153,11 @@ public final class PostgresProbe implements SourceProbe {
     }
 
     @Override
+    public long transactionRate() {
+        return primary == null ? 0 : primary.rate.perSecond();
+    }
+
+    @Override
     public void expectHold() {
         if (primary != null && primary.isAnswering()) {
             primary.arm();
@@ -212,6 +217,7 @@ public final class PostgresProbe implements SourceProbe {
         final ServerUrl server;
         final Line line;
         final FlushWatch flushes;
+        final TransactionRate rate = new TransactionRate();
         /** When each unanswered reading was asked for. */
         final Deque<Long> askedAtNanos = new ArrayDeque<>();
         /** The rounds that await their second reading. */
@@ -286,6 +292,7 @@ public final class PostgresProbe implements SourceProbe {
         private @Nullable Timer expiry;
         private boolean mayHold;
         private boolean held;
+        private boolean isInstant;
         private boolean over;
         private long position;
         private long othersFirst;
@@ -332,6 +339,12 @@ public final class PostgresProbe implements SourceProbe {
         }
 
         @Override
+        public void confirmAsTheInstant(Consumer<Verdict> callback) {
+            isInstant = true;
+            confirm(callback);
+        }
+
+        @Override
         public void abandon() {
             over = true;
             release();
@@ -352,6 +365,7 @@ public final class PostgresProbe implements SourceProbe {
 
         private void onSecond(Primary read, Line.Second second) {
             read.reading.remove(this);
+            read.rate.note(second.visibility().next(), env.nanoTime());
             if (read.holding) {
                 read.holding = false;
                 onHoldEnded(true);
@@ -369,11 +383,16 @@ public final class PostgresProbe implements SourceProbe {
                     }
                 };
                 boolean ended = !second.visibility().equals(lastJudged);
-                read.flushes.await(second.inserted(), ended ? FLUSH_SOON : FLUSH_EVENTUALLY, afterFlush);
+                read.flushes.await(endOf(second), ended ? FLUSH_SOON : FLUSH_EVENTUALLY, afterFlush);
                 // A commit is normally flushed before it ends, so this foretells the verdict fairly well.
-                tell(new Verdict.Deferred(held, second.flushed() > position));
+                tell(new Verdict.Deferred(held, !isInstant && second.flushed() > position));
             }
             read.flushes.onFlushed(second.flushed());
+        }
+
+        /** What commits after the instant can't spoil it. */
+        private long endOf(Line.Second second) {
+            return isInstant ? position : second.inserted();
         }
 
         private void judge(Timeline timeline, Line.Second second) {
@@ -382,7 +401,7 @@ public final class PostgresProbe implements SourceProbe {
             judgingSinceNanos = env.nanoTime();
 
             PrimaryReadings.Pair pair =
-                    new PrimaryReadings.Pair(timeline, position, othersFirst, second.visibility(), second.inserted());
+                    new PrimaryReadings.Pair(timeline, position, othersFirst, second.visibility(), endOf(second));
             capture.judge(pair.encode(), judged -> {
                 judging.remove(this);
                 if (!(judged instanceof Verdict.Moved)) {

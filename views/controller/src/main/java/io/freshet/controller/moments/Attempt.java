@@ -97,13 +97,18 @@ final class Attempt {
             parts.put(
                     source,
                     source.probe()
-                            .begin(resting && source.probe().holdStopsCommits() ? Duration.ZERO : hold, position -> {
-                                source.answered(Duration.ofNanos(env.nanoTime() - askedAt));
-                                positions.put(source, position);
-                                if (positions.keySet().containsAll(wave.sources())) {
-                                    endWave();
-                                }
-                            }));
+                            .begin(
+                                    (resting || wave.isInstant())
+                                                    && source.probe().holdStopsCommits()
+                                            ? Duration.ZERO
+                                            : hold,
+                                    position -> {
+                                        source.answered(Duration.ofNanos(env.nanoTime() - askedAt));
+                                        positions.put(source, position);
+                                        if (positions.keySet().containsAll(wave.sources())) {
+                                            endWave();
+                                        }
+                                    }));
         }
         await(wave.sources().isEmpty() ? Duration.ZERO : wave.patience(), this::endWave);
     }

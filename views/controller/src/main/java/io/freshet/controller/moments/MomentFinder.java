@@ -42,6 +42,9 @@ public final class MomentFinder {
     private static final long CAUSAL_WAIT_MICROS = 100_000;
 
     private static final long STALLED_MICROS = 700_000;
+
+    /** By then holds would have given two moments. */
+    private static final long UNLUCKY_MICROS = 200_000;
     /** How often an attempt that delays no commit may be made for each tick, until one looks like succeeding. */
     private static final int TRIES = 12;
     /** Luck has just failed, and the views over one source wait for the last try. */
@@ -208,14 +211,26 @@ public final class MomentFinder {
             return null;
         }
         Moment latest = log.latest(names);
-        return latest != null && tickMicros.getAsLong() - latest.tickMicros() <= STALLED_MICROS
+        return latest != null && !isStarved(wanted, latest)
                 ? null
                 : "a real moment of its sources, which keep committing between the two readings: "
                         + String.join("; ", remedies);
     }
 
+    /** A source that lags has no later moment even by itself, and one that has a hold may be waiting for its turn. */
+    private boolean isStarved(List<Source> wanted, Moment latest) {
+        long age = tickMicros.getAsLong() - latest.tickMicros();
+        return age > STALLED_MICROS
+                || (wanted.stream().allMatch(source -> age - sinceLogged(source.name()) > UNLUCKY_MICROS)
+                        && wanted.stream()
+                                .anyMatch(source -> source.probe().remedy() != null
+                                        && !source.probe().holdStopsCommits()));
+    }
+
     public boolean isAnyStalled() {
-        return sources.stream().anyMatch(source -> sinceLogged(source.name()) > STALLED_MICROS);
+        return sources.stream().anyMatch(source -> sinceLogged(source.name()) > STALLED_MICROS)
+                || (sources.stream().anyMatch(source -> source.probe().remedy() != null)
+                        && sourceSets.stream().anyMatch(names -> waitingFor(names) != null));
     }
 
     /** The age of the latest moment that had this source. */
@@ -347,8 +362,8 @@ public final class MomentFinder {
                                 .map(Source::name)
                                 .filter(circle::contains)
                                 .toList());
-        if (sets.anyMatch(this::needsHold)) {
-            holds.request(stoppable);
+        if (!holds.isComing() && sets.anyMatch(this::needsHold)) {
+            holds.request(instants.toHold(stoppable, heard));
         }
     }
 

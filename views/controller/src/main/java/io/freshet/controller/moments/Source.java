@@ -36,6 +36,7 @@ final class Source {
     /** How many more quick answers it takes for a slow source to count as near. */
     private int farness;
 
+    private long quickestNanos = Long.MAX_VALUE / 2;
     private boolean silent;
     private boolean dropped;
 
@@ -78,8 +79,14 @@ final class Source {
         return farness > 0 ? Pace.SLOW : Pace.NEAR;
     }
 
+    /** Whether the way there is short, however long its holds take. */
+    boolean isClose() {
+        return quickestNanos <= PROMPT.toNanos();
+    }
+
     void answered(Duration took) {
         silent = false;
+        quickestNanos = Math.min(took.toNanos(), quickestNanos + quickestNanos / 8);
         misses = took.compareTo(PROMPT) <= 0 ? 0 : MISSES_FORGIVEN + 1;
         farness = took.compareTo(NEAR) <= 0 ? Math.max(farness - 1, 0) : ANSWERS_TO_COME_NEAR;
     }

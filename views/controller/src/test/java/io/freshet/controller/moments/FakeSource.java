@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A source that commits all the time, at the far end of a link with random delay. */
 final class FakeSource implements SourceProbe {
@@ -21,6 +22,12 @@ final class FakeSource implements SourceProbe {
     boolean honoursHolds = true;
     boolean stopsCommits;
     long commitsHeld;
+    long transactionRate;
+
+    /** It has no hold, and says so. */
+    boolean isBare;
+
+    boolean canBeTheInstant;
 
     FakeSource(Env env) {
         this.env = env;
@@ -68,7 +75,7 @@ final class FakeSource implements SourceProbe {
             {
                 travel(() -> {
                     read = head();
-                    holding = !stopsCommits || !hold.isZero();
+                    holding = !isBare && (!stopsCommits || !hold.isZero());
                     holds += holding ? 1 : 0;
                     env.schedule(hold, this::release);
                     answer(() -> position.accept(read));
@@ -80,8 +87,14 @@ final class FakeSource implements SourceProbe {
                 travel(() -> {
                     boolean same = head() == read;
                     release();
-                    answer(() -> verdict.accept(Verdict.of(same)));
+                    Verdict found = isBare && !same ? new Verdict.MovedTo(head()) : Verdict.of(same);
+                    answer(() -> verdict.accept(found));
                 });
+            }
+
+            @Override
+            public void confirmAsTheInstant(Consumer<Verdict> verdict) {
+                answer(() -> verdict.accept(new Verdict.Stood()));
             }
 
             @Override
@@ -115,6 +128,21 @@ final class FakeSource implements SourceProbe {
     @Override
     public boolean holdStopsCommits() {
         return stopsCommits;
+    }
+
+    @Override
+    public long transactionRate() {
+        return transactionRate;
+    }
+
+    @Override
+    public boolean canBeTheInstant() {
+        return canBeTheInstant;
+    }
+
+    @Override
+    public @Nullable String remedy() {
+        return isBare ? "install a hold" : null;
     }
 
     @Override

@@ -182,6 +182,46 @@ class MomentFinderTest {
         assertThat(stepsOf("a", "b", "c")).isGreaterThan(10);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSourceWithNoHoldOrWithMostCommitsIsReadWhileTheOthersAreHeld(boolean isBare) {
+        start(1, List.of("a", "b", "c"));
+        for (FakeSource source : sources.values()) {
+            source.stopsCommits = true;
+            source.transactionRate = 1000;
+            source.longestDelay = Duration.ofMillis(3);
+        }
+        FakeSource busiest = sources.get("b");
+        busiest.transactionRate = isBare ? 0 : 2001;
+        busiest.stopsCommits = !isBare;
+        busiest.isBare = isBare;
+        busiest.canBeTheInstant = isBare;
+        simulation.runFor(Duration.ofSeconds(1));
+        busiest.commitsHeld = 0;
+        simulation.runFor(RUN);
+
+        assertThat(stepsOf("a", "b", "c")).isGreaterThan(60);
+        assertThat(busiest.commitsHeld).isZero();
+        assertThat(log.after(0)).allMatch(entry -> wasReal(entry.frontier().withoutTime()));
+    }
+
+    @Test
+    void sourcesThatNeedHoldsSaySoWithinAThirdOfASecond() {
+        List<String> names = List.of("a", "b", "c", "d", "e", "f", "g", "h");
+        start(1, names);
+        finder.serve(Map.of(names, 1L));
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(finder.isAnyStalled()).isFalse();
+
+        for (FakeSource source : sources.values()) {
+            source.isBare = true;
+            source.longestDelay = Duration.ofMillis(3);
+        }
+        simulation.runFor(Duration.ofMillis(300));
+        assertThat(finder.waitingFor(names)).contains("install a hold");
+        assertThat(finder.isAnyStalled()).isTrue();
+    }
+
     @Test
     void aFreshMomentHoldsEveryCommitBeforeTheRequest() {
         start(3);
