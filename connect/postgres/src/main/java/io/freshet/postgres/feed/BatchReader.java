@@ -152,7 +152,7 @@ final class BatchReader {
         if (begun) {
             requireNoReasonToLeave();
             check(stream, bench.source());
-            tables.see(continuity.withNewlySeen(tables.origin(), handedOver));
+            tables.see(bench.waymarks().addedTo(continuity.withNewlySeen(tables.origin(), handedOver), bench.log()));
         } else {
             // The log may end within a gap, or before a proof, that only an earlier leader knew of.
             changes.add(before(

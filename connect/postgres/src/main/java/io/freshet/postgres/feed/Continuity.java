@@ -227,12 +227,12 @@ final class Continuity {
                 || (bench.servers().isProven(seen) && origin.vouchesFor(seen.startedAt(), seen.standby(), needed))
                 || (slot != null && slot.confirmed() >= needed)
                 || hasLogPast(seen, needed, log)
-                || hasWaymark(seen, needed)
+                || hasWaymark(seen, needed, origin)
                 || remembersLastCommit(seen, needed, log);
     }
 
-    private boolean hasWaymark(Sighting seen, long needed) throws SQLException {
-        for (Upstream.Witness waymark : bench.waymarks().from(needed)) {
+    private boolean hasWaymark(Sighting seen, long needed, Provenance origin) throws SQLException {
+        for (Upstream.Witness waymark : bench.waymarks().from(needed, origin)) {
             if (pastOf(seen, waymark) == Past.KEPT) {
                 return true;
             }

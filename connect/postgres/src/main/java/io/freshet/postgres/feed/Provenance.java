@@ -1,5 +1,7 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.core.codec.Since;
+import io.freshet.plan.Upstream;
 import io.freshet.connect.api.Origin;
 import io.freshet.connect.api.ReusedPositions;
 import io.freshet.connect.api.Standing;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param reaches for the runs that have been read or were standbys, how much of the log each is known to have. A standby that
  *     lags can go on to follow another history with no restart.
  * @param reused the positions that had been given up by its latest snapshot. Views stay at them for a while longer.
+ * @param waymarks the latest {@link Waymarks}, one for each file of the log, newest first
  */
 record Provenance(
         Timeline timeline,
@@ -35,7 +38,8 @@ record Provenance(
         @Nullable List<Long> runs,
         @Nullable List<History.Promotion> promotions,
         @Nullable Map<Long, Long> reaches,
-        @Nullable ReusedPositions reused) {
+        @Nullable ReusedPositions reused,
+        @Nullable List<Upstream.Witness> waymarks) {
     private static final int MOST_RUNS = 32;
 
     /** The reach of the run that is being read. */
@@ -47,10 +51,11 @@ record Provenance(
             @Nullable List<Long> runs,
             @Nullable List<History.Promotion> promotions,
             @Nullable Map<Long, Long> reaches,
-            @Nullable ReusedPositions reused) {}
+            @Nullable ReusedPositions reused,
+            @Since(7) @Nullable List<Upstream.Witness> waymarks) {}
 
     Provenance(Timeline timeline, long resyncs, long describedAt, byte[] ledger, @Nullable ReusedPositions reused) {
-        this(timeline, resyncs, describedAt, ledger, null, null, null, reused);
+        this(timeline, resyncs, describedAt, ledger, null, null, null, reused, null);
     }
 
     static Provenance of(Origin origin) {
@@ -63,7 +68,8 @@ record Provenance(
                 kept.runs,
                 kept.promotions,
                 kept.reaches,
-                kept.reused);
+                kept.reused,
+ kept.waymarks);
     }
 
     static @Nullable Provenance of(Standing log) {
@@ -76,7 +82,7 @@ record Provenance(
                 resyncs,
                 describedAt,
                 ledger,
-                KEPT.encode(new Kept(runs, promotions, reaches, reused)));
+                KEPT.encode(new Kept(runs, promotions, reaches, reused, waymarks)));
     }
 
     History history() {
@@ -85,11 +91,15 @@ record Provenance(
 
     /** A run that had the earlier timeline may yet be promoted to a rival of this one. */
     Provenance on(History later) {
-        return new Provenance(later.timeline(), resyncs, describedAt, ledger, null, later.promotions(), null, reused);
+        return new Provenance(later.timeline(), resyncs, describedAt, ledger, null, later.promotions(), null, reused, waymarks);
     }
 
     Provenance described(long position, byte[] laterLedger) {
-        return new Provenance(timeline, resyncs, position, laterLedger, runs, promotions, reaches, reused);
+        return new Provenance(timeline, resyncs, position, laterLedger, runs, promotions, reaches, reused, waymarks);
+    }
+
+    Provenance marked(List<Upstream.Witness> latest) {
+        return new Provenance(timeline, resyncs, describedAt, ledger, runs, promotions, reaches, reused, latest);
     }
 
     /** These runs of primaries have the log's history, and so all that a standby of theirs will send. */
@@ -135,6 +145,6 @@ record Provenance(
                 .limit(MOST_RUNS)
                 .toList();
         theirReaches.keySet().retainAll(all);
-        return new Provenance(timeline, resyncs, describedAt, ledger, all, promotions, theirReaches, reused);
+        return new Provenance(timeline, resyncs, describedAt, ledger, all, promotions, theirReaches, reused, waymarks);
     }
 }

@@ -1,5 +1,7 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.core.ClusterVersion;
+import java.util.Objects;
 import io.freshet.connect.api.Standing;
 import io.freshet.plan.ServerUrl;
 import io.freshet.plan.Upstream;
@@ -46,9 +48,29 @@ final class Waymarks {
         this.logs = new LogComparer(sessions, servers);
     }
 
-    /** Those that only a server with the log up to this position can show. Any thread may ask. */
-    List<Upstream.Witness> from(long position) {
-        return marks.stream().filter(mark -> mark.position() >= position).toList();
+    /** Those that only a server with the log up to this position can show, an earlier leader's among them. Any thread may ask. */
+    List<Upstream.Witness> from(long position, Provenance origin) {
+        return Stream.concat(marks.stream(), loggedIn(origin).stream())
+                .filter(mark -> mark.position() >= position)
+                .distinct()
+                .toList();
+    }
+
+    /** Logging rewrites the whole origin, so it takes the latest only if that will outlast the last commit, and all that it has. */
+    Provenance addedTo(Provenance origin, Standing log) {
+        Upstream.Witness latest = marks.stream().findFirst().orElse(null);
+        List<Upstream.Witness> logged = loggedIn(origin);
+        if (latest == null || ClusterVersion.spoken() < 7) {
+            return origin;
+        }
+        long known = Math.max(Mark.lastDecoded(log), logged.isEmpty() ? 0 : logged.getFirst().position());
+        return latest.position() / USUAL_FILE_BYTES <= known / USUAL_FILE_BYTES
+                ? origin
+                : origin.marked(Stream.concat(Stream.of(latest), logged.stream()).limit(KEPT).toList());
+    }
+
+    private static List<Upstream.Witness> loggedIn(Provenance origin) {
+        return Objects.requireNonNullElse(origin.waymarks(), List.of());
     }
 
     /**

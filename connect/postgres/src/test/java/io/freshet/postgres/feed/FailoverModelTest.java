@@ -165,7 +165,7 @@ class FailoverModelTest {
                         .isLessThanOrEqualTo(common(server.records, taken));
             }
             Provenance origin =
-                    new Provenance(followed.timeline(), 0, 0, null, null, followed.promotions(), null, null);
+                    new Provenance(followed.timeline(), 0, 0, null, null, followed.promotions(), null, null, null);
             Survey survey = survey(origin);
             try {
                 take(

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class SurveyTest {
     private static final History HISTORY = new History(new Timeline(1, 1), List.of());
     private static final Provenance ORIGIN =
-            new Provenance(HISTORY.timeline(), 0, 0, null, null, List.of(), null, null);
+            new Provenance(HISTORY.timeline(), 0, 0, null, null, List.of(), null, null, null);
     private static final Standing LOG = new Standing(10, 10, ORIGIN.toOrigin(), null, Map.of(), null, null, null);
 
     private final Sighting standby = new Sighting(server("first"), HISTORY, true, 20, null, false, true, 1, 1, 0);

@@ -1,5 +1,7 @@
 package io.freshet.e2e.postgres;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.freshet.e2e.postgres.Following.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -47,8 +49,10 @@ class PostgresFailoverSlotsTest {
                 heir.promote();
                 servers.relay(servers.primary()).leadTo(heir::port);
                 source.primary = heir;
+                long began = System.nanoTime();
                 source.write("UPDATE t SET n = -n");
                 source.assertSame("heirs_v", ALL);
+                System.out.printf("went on %.1f s after the promotion%n", (System.nanoTime() - began) / 1e9);
 
                 name = "heir" + round;
                 heir = heir.startStandby(name);
@@ -76,10 +80,12 @@ class PostgresFailoverSlotsTest {
         }
     }
 
-    @Test
-    void aQuietSourceWithNoSynchronizedSlotGoesOnByACopy() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aQuietSourceWithNoSynchronizedSlotGoesOnByACopy(boolean withElection) {
+        String name = withElection ? "quiet_elected" : "quiet";
         try (PostgresCluster servers = new PostgresCluster("wal_keep_size = 0", "min_wal_size = 32MB");
-                Following source = followAlone("quiet", servers)) {
+                Following source = followAlone(name, servers)) {
             change(source);
             String file = source.query(source.primary, "SELECT pg_walfile_name(pg_current_wal_lsn())")
                     .getFirst();
@@ -95,8 +101,20 @@ class PostgresFailoverSlotsTest {
             long lastFile = Long.parseLong(source.query(source.primary, "SELECT pg_current_wal_lsn() - '0/0'")
                     .getFirst());
             source.write(Following.FILL_LOG);
-            TestCluster.await("a digest of the last file", () -> waymarks().anyMatch(position -> position > lastFile));
+            TestCluster.await("a digest of the last file", () -> waymarks(name).anyMatch(position -> position > lastFile));
+            if (withElection) {
+                // The digest is logged before the next batch but one.
+                for (int batch = 0; batch < 2; batch++) {
+                    source.write("SELECT pg_logical_emit_message(true, 'test', '')");
+                    source.read("SELECT FROM $.t");
+                }
+            }
             source.primary.stop("fast");
+            if (withElection) {
+                String leader = source.leader();
+                Following.freshet().kill(leader);
+                Following.freshet().restart(leader);
+            }
             takeOver(source);
             assertThat(source.snapshots()).isEqualTo(2);
         }
@@ -138,8 +156,8 @@ class PostgresFailoverSlotsTest {
         return source;
     }
 
-    private static LongStream waymarks() {
-        Pattern noted = Pattern.compile("Source quiet has been quiet up to position (\\d+)");
+    private static LongStream waymarks(String source) {
+        Pattern noted = Pattern.compile("Source " + source + " has been quiet up to position (\\d+)");
         return Following.logs()
                 .flatMap(line -> noted.matcher(line).results())
                 .mapToLong(found -> Long.parseLong(found.group(1)));
