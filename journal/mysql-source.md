@@ -1,7 +1,6 @@
 # A MySQL source
 
-`CREATE SOURCE s FROM MYSQL (primary '...', replicas '...')` follows one database of MySQL 8.4 or 9. **It isn't whole**, so nodes know it only with
-`--set java_options=-Dfreshet.mysql=true`, and the manual doesn't mention it. Nothing that it stores is promised to stay readable. [What is left](#what-is-left) is at the end.
+`CREATE SOURCE s FROM MYSQL (primary '...', replicas '...')` follows one database of MySQL 8.4 or 9. [The internals](../docs/internals/mysql.md) have the design as it is.
 
 ## Decisions
 
@@ -12,12 +11,12 @@
 | A table's shape | Each copy of a table records the GTIDs that came before its description, and the stream leaves those out. DDL that isn't known to be harmless copies the table afresh. | A history of schemas needs a parser for all of MySQL's DDL, and is wrong for good after one mistake. The price is a new copy even for an instant `ADD COLUMN`. |
 | A change that doesn't fit the copy | A new snapshot | |
 | The end of a chunk | `gtid_executed`, read once all that was in `gtid_owned` has ended | `gtid_executed` alone: rows are visible before their transaction joins it. Marks in a table need the right to write. |
-| Which server is the primary | The one that is writable | |
-| The same history | The primary has every GTID that was taken, and the last of them has the same commit time, to the microsecond | The set alone: a restored server gives old numbers to new transactions. If that last one has been purged, the set is all that we have. |
+| Which server is the primary | The one that is writable, and [of several](#a-replica-that-takes-writes), the one that writes | The one that is furthest |
+| The same history | The primary has every GTID that was taken, and the last of them has the same commit time, to the microsecond | The set alone: a restored server gives old numbers to new transactions. If that last one has been purged, we first went by the set, which could go on with a restored server's other rows. Now that takes a new snapshot, unless a session has lasted. |
 | A replica | It is read if it has the same history and keeps up. Otherwise the primary is. | |
 | Prepared XA transactions | Kept in memory. One that commits after they were lost has the tables copied again. | Storing them in capture's log would take a new kind of record. |
 | Collations | Tables of weights, from the server's own `WEIGHT_STRING` (`scripts/mysql_orders.py`). `LIKE` and searches are refused. | ICU's collations only resemble MySQL's, so groups and joins would differ now and then. |
-| Waiting for a GTID set | `freshet.wait_for`, as for Kafka's offsets | `freshet.min_frontier` would have to say which source a set is of. |
+| Waiting for a GTID set | `freshet.min_frontier` takes it after the source's name, and the first read of that source finds its position | `freshet.wait_for` alone, which also works, costs a statement and has no form in HTTP. Finding it at `SET` would make views wait for a source that they don't read. |
 
 ## Moments without a hold
 
@@ -25,20 +24,42 @@ Two readings of `gtid_executed` that differ by no followed change prove a moment
 *between* everybody else's two rounds: all the others stood still across it, so it is the instant. `Instants` gives that place to one source in each attempt, and several take
 turns. So one busy MySQL advances with built-in and held sources. A view over two busy ones can't, and says so.
 
+### What a reading holds
+
+The first version read `gtid_executed`. But rows are visible a little earlier, so a client could read a row, write to another source, and have only the second in a frontier. No test showed that: it takes a committing thread that loses its core.
+
+| Option | Verdict |
+| --- | --- |
+| Wait until what was owned has been executed | Exact, but the others are held for one more sync of the log. |
+| Add what is owned, and wait for it in the same session before the verdict | The wait guards against a crash that gives those GTIDs to others, but it delays the next reading. |
+| **Add what is owned, and count a reading only while capture's own session with that server lasts** | Chosen. It needs no further query. |
+
+Only the server's own series counts, since a replica's applier owns a GTID from the start of its transaction. So does a session that sets `gtid_next` to a number of that series, as when a log is replayed by hand. Its transaction can then
+appear as early as it began, if nothing else commits meanwhile.
+
+## A replica that takes writes
+
+The second seed of the generated test stalled for good, twice, saying that several servers took writes. We first guessed that the search for the last transaction was hanging. But both servers really had `read_only` off,
+though the test had just set it on the replica. We didn't find what undid that on 9.6, after its restart.
+
+The rule had been to take the writable server that has all the others' transactions. That was worse than a stall: a replica that is asked a little later than a busy primary has more, and readings of a replica are too early to be real.
+Now a server is ahead only by transactions of its own. With none, the one that doesn't replicate wins, and then the last primary. The same seed passes.
+
 ## Wrong guesses
 
 - A followed table's keys are not the connector's own bytes. `WHERE id = 1` looks under PostgreSQL's text for the key, so it found no row.
-- An idle controller glances at each source's position, which this one can't give without a verdict. That stopped the controllers, and no simulation had found it.
+- An idle controller glances at each source's position, which this one can't give without a verdict. That stopped the controllers, and no simulation had found it. A glance now says whether the reading has changed.
+- MySQL's `GROUP BY` is no oracle for its own equality. Under `utf8mb4_unicode_ci` it made more groups of 3,000 random words than Freshet did, though the order was the same. With `SQL_BIG_RESULT`, which sorts
+  and doesn't hash, it makes Freshet's groups.
+
+## The benchmark's oracle
+
+Positions are Freshet's own, so the driver takes one from it, that of the load, and counts two for each GTID since. Any other numbering would show as wrong answers. Each commit's GTID comes from `session_track_gtids`.
+The driver and the tests have a client of 150 lines, since a release may not hold either JDBC driver.
 
 ## What is left
 
-- `MysqlValuesSuite`, `MysqlServersSuite` and `MysqlSequencesSuite` use real servers, and **run only when they are named**. They must become tests of every check before the switch goes.
-- **No run has passed them all.** The last passed three of `MysqlServersSuite`'s four. Its test of busy servers and `MysqlValuesSuite` met the controllers' stop above, and so did the sequences. That is mended, but they have not run since.
-- The linters and `CopySimulationTest`, whose model now gives one reading as the instant, have yet to pass. Lint objects to `Decoder.java:293` (NullAway) and `TableMap.java:93` (precedence), and has not reached the later modules.
-- The first copy has not been timed (`MysqlCopyBenchmark`).
-- The manual, promises, metrics, and GTIDs in the status and the console. Backups and exports are untested.
-- The generated sequences for an hour (`-Dmysql.seeds`, `-Dmysql.steps`), and a tester who didn't write it.
-- Lumen with `carriers` in MySQL. No freshness has been measured.
-- A cluster with such a source never idles, since a glance counts as a move.
-- Tables with no primary key are left out.
+- Any `ALTER TABLE` that adds a column copies its table again, even if MySQL did it in an instant.
+- Tables with no primary key are left out, and so are the rarer character sets.
+- Views don't compute a big transaction ahead, since the log has none of it before its commit.
 - `Upstream.Original` and two `postgres.*` settings are still PostgreSQL's, in shared code.

@@ -27,6 +27,7 @@ ABOUT = {
     "connect/api/": ["e2e.postgres.*", "e2e.simulation.capture.*"],
     "connect/capture/": ["e2e.postgres.*", "e2e.simulation.capture.*"],
     "connect/kafka/": ["e2e.kafka.*", "e2e.sinks.Kafka*"],
+    "connect/mysql/": ["e2e.mysql.*"],
     "connect/postgres/": ["e2e.postgres.*"],
     "connect/sinks/": ["e2e.sinks.*", "e2e.simulation.SinksSimulationTest"],
     "connect/source/": ["e2e.simulation.*"],

@@ -177,6 +177,8 @@ final class MysqlConnection implements Connection {
             tell(new Observation.Lost(log.invalid()));
         } else if (!place.taken().covers(chosen().read().purged())) {
             tell(new Observation.Lost("the servers have purged log that it needs"));
+        } else if (!chosen().hasCompared(place) && !link.hasWatched(chosen().primary())) {
+            tell(new Observation.Lost("the primary has been out of sight, and has purged the proof of its history"));
         } else {
             Tables tables = Tables.of(origin);
             List<Followed> ahead = tables.all().stream()
@@ -208,6 +210,7 @@ final class MysqlConnection implements Connection {
     }
 
     private void begin(long head, Place place, Tables tables, List<Decoder.Doubt> doubts) {
+        link.noteFollowed(chosen().primary());
         Outbox outbox = new Outbox(head, place);
         Decoder decoder = new Decoder(describer().database(), tables, outbox, new Context());
         stream = new Stream(outbox, decoder, new Chunks(chosen(), outbox, this::tell));

@@ -12,6 +12,7 @@ import io.freshet.mysql.log.Decoder;
 import io.freshet.mysql.log.Outbox;
 import io.freshet.mysql.log.Place;
 import io.freshet.mysql.server.Sessions;
+import io.freshet.mysql.server.Sighting;
 import io.freshet.mysql.table.Tables;
 import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
@@ -41,6 +42,7 @@ public final class MysqlLink implements Connector.Link {
 
     private final Gauge lag;
     private volatile long ticket;
+    private volatile @Nullable Sighting followed;
     private @Nullable MysqlConnection connection;
 
     public MysqlLink(Env env, SourceDef source, Connector.Host host) {
@@ -125,6 +127,16 @@ public final class MysqlLink implements Connector.Link {
 
     Sessions newSessions() {
         return new Sessions(env.config());
+    }
+
+    void noteFollowed(Sighting primary) {
+        followed = primary;
+    }
+
+    /** Whether one session with it has lasted since it was last followed, so that it can't have been restored. */
+    boolean hasWatched(Sighting primary) {
+        Sighting last = followed;
+        return last != null && primary.continues(last);
     }
 
     void remember(Decoder.Doubt found) {

@@ -81,6 +81,12 @@ final class Route {
         return primary.server().equals(server) || read.server().equals(server);
     }
 
+    /** Whether the primary's log still had the last transaction of a place to compare, when it was chosen. */
+    boolean hasCompared(Place place) {
+        Place.Stamp last = place.last();
+        return last == null ? place.taken().isEmpty() : !primary.purged().has(last.gtid());
+    }
+
     /** A session with the server that is read. */
     Session open() throws IOException {
         return sessions.open(read.server(), read.uuid(), TIMEOUT);
@@ -91,7 +97,7 @@ final class Route {
         try (Session session = open()) {
             Gtids executed = session.executed();
             Gtids purged = Gtids.parse(session.value("SELECT @@global.gtid_purged"));
-            Gtid last = executed.minus(purged).lastFrom(primary.uuid()).orElse(null);
+            Gtid last = executed.minus(purged).last(primary.uuid()).orElse(null);
             return new Place(executed, last == null ? null : Binlog.stampOf(last, session));
         }
     }

@@ -102,10 +102,14 @@ public final class Gtids {
         return new Gtids(new TreeMap<>(edges.subMap(uuid, uuid + ";")));
     }
 
-    /** The highest without a tag that a server first committed. */
-    public Optional<Gtid> lastFrom(String uuid) {
-        long[] own = edgesOf(uuid);
-        return own.length == 0 ? Optional.empty() : Optional.of(new Gtid(uuid, own[own.length - 1] - 1));
+    /** The highest of this series, or if it has none, of any. */
+    public Optional<Gtid> last(String preferred) {
+        if (isEmpty()) {
+            return Optional.empty();
+        }
+        String series = edges.containsKey(preferred) ? preferred : edges.lastKey();
+        long[] own = edgesOf(series);
+        return Optional.of(new Gtid(series, own[own.length - 1] - 1));
     }
 
     @Override

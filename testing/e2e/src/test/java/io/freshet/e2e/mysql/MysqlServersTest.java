@@ -130,6 +130,20 @@ class MysqlServersTest {
                             "UPDATE t SET id = 9"));
             shop.awaitStatus("waiting_for", "others have their GTIDs");
             assertThat(run("TABLE reused_v")).containsExactly("2");
+
+            run("ALTER SOURCE reused RESYNC");
+            assertThat(shop.read("TABLE reused_v")).containsExactly("3");
+            String taken = server.executed();
+            whileAway(
+                    shop,
+                    relay,
+                    () -> shop.write(
+                            "UPDATE t SET n = 4",
+                            "RESET BINARY LOGS AND GTIDS",
+                            "SET GLOBAL gtid_purged = '" + taken + "'"));
+            TestCluster.await(
+                    "a new snapshot, since nothing can be compared",
+                    () -> run("TABLE reused_v").equals(List.of("4")));
         }
     }
 

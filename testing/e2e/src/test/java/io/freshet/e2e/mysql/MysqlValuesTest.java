@@ -105,6 +105,7 @@ class MysqlValuesTest {
                     """
                     CREATE TABLE keyed (a smallint, b bigint unsigned, c decimal(6, 2), d date, e datetime(3), f timestamp, g char(4) COLLATE utf8mb4_0900_bin,
                       PRIMARY KEY (a, b, c, d, e, f, g))""",
+                    "CREATE TABLE named (name varchar(9) PRIMARY KEY); INSERT INTO named VALUES ('ab'), ('Z')",
                     keyed(-1),
                     insert(1),
                     doubles(0),
@@ -116,6 +117,10 @@ class MysqlValuesTest {
             assertThat(shop.read("""
                     SELECT a FROM $.keyed WHERE a IN (-1, 2) AND b = 7 AND c = 1.5 AND d = '2020-01-02' AND e = '2020-01-02 03:04:05.6'
                       AND f = '2020-01-02 00:00+08' AND g = 'é'""")).containsExactlyInAnyOrder("-1", "2");
+            shop.assertSame("SELECT name FROM $.named WHERE name = 'ÁB' OR name = 'z'");
+            shop.assertSame("SELECT name FROM $.named WHERE name = 'ÁB'");
+            assertThat(shop.read("SELECT name FROM $.named WHERE name COLLATE pg_c_utf8 ILIKE 'A%'"))
+                    .containsExactly("ab");
             assertThat(shop.read("SELECT last FROM $.v")).containsExactly("9", "9");
             assertThat(shop.status("left_out")).contains("column v.odd is left out, because its character set, gbk");
             assertThat(shop.read("SELECT DISTINCT ON (1, 2) id, j::text || d FROM $.doubles"))
