@@ -1,11 +1,11 @@
 package io.freshet.postgres.feed;
 
-import io.freshet.core.codec.Since;
-import io.freshet.plan.Upstream;
 import io.freshet.connect.api.Origin;
 import io.freshet.connect.api.ReusedPositions;
 import io.freshet.connect.api.Standing;
 import io.freshet.core.codec.Codec;
+import io.freshet.core.codec.Since;
+import io.freshet.plan.Upstream;
 import io.freshet.postgres.server.History;
 import io.freshet.postgres.server.Timeline;
 import java.util.Comparator;
@@ -69,7 +69,7 @@ record Provenance(
                 kept.promotions,
                 kept.reaches,
                 kept.reused,
- kept.waymarks);
+                kept.waymarks);
     }
 
     static @Nullable Provenance of(Standing log) {
@@ -91,7 +91,8 @@ record Provenance(
 
     /** A run that had the earlier timeline may yet be promoted to a rival of this one. */
     Provenance on(History later) {
-        return new Provenance(later.timeline(), resyncs, describedAt, ledger, null, later.promotions(), null, reused, waymarks);
+        return new Provenance(
+                later.timeline(), resyncs, describedAt, ledger, null, later.promotions(), null, reused, waymarks);
     }
 
     Provenance described(long position, byte[] laterLedger) {

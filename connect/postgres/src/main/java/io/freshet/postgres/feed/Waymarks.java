@@ -1,8 +1,7 @@
 package io.freshet.postgres.feed;
 
-import io.freshet.core.ClusterVersion;
-import java.util.Objects;
 import io.freshet.connect.api.Standing;
+import io.freshet.core.ClusterVersion;
 import io.freshet.plan.ServerUrl;
 import io.freshet.plan.Upstream;
 import io.freshet.postgres.server.Mark;
@@ -10,6 +9,7 @@ import io.freshet.postgres.server.Sessions;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -63,10 +63,13 @@ final class Waymarks {
         if (latest == null || ClusterVersion.spoken() < 7) {
             return origin;
         }
-        long known = Math.max(Mark.lastDecoded(log), logged.isEmpty() ? 0 : logged.getFirst().position());
+        long known = Math.max(
+                Mark.lastDecoded(log), logged.isEmpty() ? 0 : logged.getFirst().position());
         return latest.position() / USUAL_FILE_BYTES <= known / USUAL_FILE_BYTES
                 ? origin
-                : origin.marked(Stream.concat(Stream.of(latest), logged.stream()).limit(KEPT).toList());
+                : origin.marked(Stream.concat(Stream.of(latest), logged.stream())
+                        .limit(KEPT)
+                        .toList());
     }
 
     private static List<Upstream.Witness> loggedIn(Provenance origin) {

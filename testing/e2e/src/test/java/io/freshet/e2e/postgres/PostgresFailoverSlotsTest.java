@@ -1,7 +1,5 @@
 package io.freshet.e2e.postgres;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.freshet.e2e.postgres.Following.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +14,8 @@ import java.util.Random;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A source has one address, behind which a standby that it can't list takes over. More: {@code -Dfailovers.first=SEED -Dfailovers=N}. */
 class PostgresFailoverSlotsTest {
@@ -101,12 +101,13 @@ class PostgresFailoverSlotsTest {
             long lastFile = Long.parseLong(source.query(source.primary, "SELECT pg_current_wal_lsn() - '0/0'")
                     .getFirst());
             source.write(Following.FILL_LOG);
-            TestCluster.await("a digest of the last file", () -> waymarks(name).anyMatch(position -> position > lastFile));
+            TestCluster.await(
+                    "a digest of the last file", () -> waymarks(name).anyMatch(position -> position > lastFile));
             if (withElection) {
                 // The digest is logged before the next batch but one.
                 for (int batch = 0; batch < 2; batch++) {
                     source.write("SELECT pg_logical_emit_message(true, 'test', '')");
-                    source.read("SELECT FROM $.t");
+                    source.read("TABLE " + name + "_v");
                 }
             }
             source.primary.stop("fast");

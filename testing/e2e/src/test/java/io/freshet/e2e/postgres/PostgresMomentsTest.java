@@ -96,6 +96,29 @@ class PostgresMomentsTest {
     }
 
     @Test
+    void theSourceWithMostTransactionsNeedsNoHoldBesideOthersThatHaveIt() throws Exception {
+        Following busiest = SOURCES.get(1);
+        for (Following source : SOURCES) {
+            run("ALTER SOURCE " + source.name + " INSTALL HOLD USING '" + source.primary.url(source.name) + "'");
+            source.servers.relay(source.primary).setDelay(Duration.ofMillis(1));
+        }
+        try (Connection blocker = busiest.connect(busiest.primary);
+                Connection busy = busiest.connect(busiest.primary);
+                Writer _ = new Writer(_ -> Following.rows(busy, """
+                        DO $$ BEGIN FOR i IN 1..500 LOOP PERFORM pg_current_xact_id(); ROLLBACK; END LOOP; PERFORM pg_sleep(0.01); END $$"""));
+                Chain chain = new Chain("SET synchronous_commit = off", Duration.ZERO)) {
+            String gate = Following.rows(blocker, "SELECT oid::regclass FROM pg_class WHERE relname = 'gate'").getFirst();
+            Following.rows(blocker, "BEGIN", "LOCK " + gate + " IN ROW EXCLUSIVE MODE");
+            chain.watch(40);
+        } finally {
+            for (Following source : SOURCES) {
+                source.servers.relay(source.primary).setDelay(Duration.ZERO);
+                run("ALTER SOURCE " + source.name + " REMOVE HOLD");
+            }
+        }
+    }
+
+    @Test
     void aLaggingOrCutOffClusterStallsOnlyItsOwnViews() throws Exception {
         Following last = SOURCES.getLast();
         try (Chain chain = new Chain("SET synchronous_commit = on", Duration.ofMillis(3))) {
