@@ -186,6 +186,16 @@ public final class Decoder {
         switch (effect) {
             case Statement.Effect.None _ -> {}
             case Statement.Effect.OnAll _ -> doubt(_ -> true, "the log has a statement in place of its rows");
+            case Statement.Effect.Rebuilt(Set<String> names) -> {
+                List<String> computed = tables.all().stream()
+                        .filter(Followed::storesGenerated)
+                        .map(Followed::name)
+                        .filter(name -> names.contains(name.toLowerCase(Locale.ROOT)))
+                        .toList();
+                if (!computed.isEmpty()) {
+                    doubt(computed::contains, "its generated columns may have been computed again");
+                }
+            }
             case Statement.Effect.OnTables(Set<String> names) ->
                 doubt(name -> names.contains(name.toLowerCase(Locale.ROOT)), "of DDL");
         }

@@ -25,6 +25,13 @@ final class Statement {
          */
         record OnTables(Set<String> names) implements Effect {}
 
+        /**
+         * It may have written these tables again, which computes their stored generated columns under its session's settings.
+         *
+         * @param names in lower case
+         */
+        record Rebuilt(Set<String> names) implements Effect {}
+
         record OnAll() implements Effect {}
     }
 
@@ -37,7 +44,7 @@ final class Statement {
     private static final int MOST_TOKENS = 100_000;
 
     private static final Pattern HARMLESS = Pattern.compile(
-            "(analyze|optimize|flush|savepoint|set (password|default role)|rename user|create (unique |fulltext |spatial )?index"
+            "(analyze|flush|savepoint|set (password|default role)|rename user"
                     + "|(create|alter) (database|schema)|alter instance|create (or replace )?(algorithm|definer|sql security|view)"
                     + "|alter (algorithm|definer|sql security)|drop temporary"
                     + "|(create|alter|drop) (undo )?(user|role|view|trigger|procedure|function|event|library|tablespace|spatial)) .*");
@@ -87,6 +94,9 @@ final class Statement {
         if (HARMLESS.matcher(words).matches()) {
             return new Effect.None();
         }
+        if (words.matches("(optimize|create (unique |fulltext |spatial )?index) .*")) {
+            return rebuilt(own);
+        }
         if (words.matches("(grant|revoke) .*")) {
             return new Effect.OnTables(Set.of());
         }
@@ -118,26 +128,30 @@ final class Statement {
             return new Effect.OnTables(Set.of());
         }
         if (words.startsWith("drop index") && !tokens.get(2).name.equals("primary")) {
-            return new Effect.None();
+            return rebuilt(own);
         }
         if (!words.startsWith("alter")) {
-            return namesAt(IntStream.range(1, tokens.size()), own);
+            return new Effect.OnTables(namesAt(IntStream.range(1, tokens.size()), own));
         }
         return hasOnlyHarmlessClauses()
-                ? new Effect.None()
-                : namesAt(
+                ? rebuilt(own)
+                : new Effect.OnTables(namesAt(
                         IntStream.range(2, tokens.size())
                                 .filter(at ->
                                         isWord(at - 1, "table") || (isWord(at - 1, ".") && isWord(at - 3, "table"))),
-                        own);
+                        own));
     }
 
-    private Effect namesAt(IntStream places, String own) {
-        return new Effect.OnTables(Set.copyOf(places.filter(at -> !isWord(at + 1, "."))
+    private Effect rebuilt(String own) {
+        return new Effect.Rebuilt(namesAt(IntStream.range(1, tokens.size()), own));
+    }
+
+    private Set<String> namesAt(IntStream places, String own) {
+        return Set.copyOf(places.filter(at -> !isWord(at + 1, "."))
                 .filter(at ->
                         isWord(at - 1, ".") ? tokens.get(at - 2).name.equals(own) : database.equalsIgnoreCase(own))
                 .mapToObj(at -> tokens.get(at).name)
-                .toList()));
+                .toList());
     }
 
     /** With a backslash, where a string ends depends on the session's {@code sql_mode}. */

@@ -32,7 +32,7 @@ public record Describer(SourceDef source, boolean logsCascades) {
             WHERE TABLE_TYPE = 'BASE TABLE' AND TABLE_SCHEMA = ? ORDER BY 1""";
     private static final String COLUMNS = """
             SELECT TABLE_NAME, COLUMN_NAME, DATA_TYPE, COLUMN_TYPE, COALESCE(CHARACTER_MAXIMUM_LENGTH, NUMERIC_PRECISION, 0),
-                   COALESCE(NUMERIC_SCALE, 0), CHARACTER_SET_NAME, COLLATION_NAME
+                   COALESCE(NUMERIC_SCALE, 0), CHARACTER_SET_NAME, COLLATION_NAME, EXTRA, GENERATION_EXPRESSION
             FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = ? ORDER BY ORDINAL_POSITION""";
     private static final String KEYS = """
             SELECT TABLE_NAME, COLUMN_NAME, COLLATION FROM information_schema.STATISTICS
@@ -117,6 +117,10 @@ public record Describer(SourceDef source, boolean logsCascades) {
         List<String> keyNames = keyParts.stream().map(part -> part.get(1)).toList();
         List<Column> columns = new ArrayList<>();
         List<ColumnDef> own = new ArrayList<>();
+        Generated generated = new Generated();
+        for (List<String> row : declared) {
+            generated.add(row.get(1), row.get(2), row.get(8), row.get(9));
+        }
         for (List<String> row : declared) {
             Types.Declared column = new Types.Declared(
                     row.get(1),
@@ -128,7 +132,10 @@ public record Describer(SourceDef source, boolean logsCascades) {
                     row.get(7));
             Types.Mapped mapped = column.name().getBytes(UTF_8).length > MOST_NAME_BYTES
                     ? Types.leftOut(column, "its name is too long")
-                    : Types.map(column, source.name(), name, identityOf(relation, column.name()));
+                    : generated.variesBySession(column.name())
+                            ? Types.leftOut(
+                                    column, "it is virtual, and its value depends on the reader's time zone or locale")
+                            : Types.map(column, source.name(), name, identityOf(relation, column.name()));
             boolean inKey = keyNames.contains(column.name());
             require(
                     !inKey || mapped.column().mayBeInKey(),
@@ -160,7 +167,8 @@ public record Describer(SourceDef source, boolean logsCascades) {
                         .toList(),
                 since,
                 table.get(2).isEmpty() ? 0 : Long.parseLong(table.get(2)),
-                cascades);
+                cascades,
+                generated.anyIsStored());
     }
 
     /** The catalog hides the columns that the user has no right to. Any other error is of DDL that is under way. */

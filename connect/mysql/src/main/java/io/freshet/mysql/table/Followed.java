@@ -15,9 +15,16 @@ import java.util.List;
  *     leaves them out. Any later DDL makes another copy, so this one never meets a row of another shape.
  * @param rows the server's guess
  * @param cascades whether a foreign key can change its rows
+ * @param storesGenerated whether it has a stored generated column
  */
 public record Followed(
-        TableDef table, List<Column> columns, List<KeyPart> key, String since, long rows, boolean cascades) {
+        TableDef table,
+        List<Column> columns,
+        List<KeyPart> key,
+        String since,
+        long rows,
+        boolean cascades,
+        boolean storesGenerated) {
     static final Part WHOLE = new Part(Keys.WHOLE, 0, false, List.of(new Part.Segment(0, 0, true)));
 
     /** The column is counted among all of MySQL's. */
@@ -47,7 +54,7 @@ public record Followed(
     }
 
     Followed with(TableDef other) {
-        return new Followed(other, columns, key, since, rows, cascades);
+        return new Followed(other, columns, key, since, rows, cascades, storesGenerated);
     }
 
     /** Whether rows that were stored for the other are as this one would store them, under the same keys. */

@@ -36,11 +36,11 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
- * Plans views again after an upgrade, or after PostgreSQL has changed the tables under them. A view that can't be planned gets a definition
+ * Plans views again after an upgrade, or after a followed database has changed the tables under them. A view that can't be planned gets a definition
  * that only fails, with the same columns, and is tried again at the next change.
  */
 public final class Replanner {
-    private static final String FOR_POSTGRES = "can't follow a change in PostgreSQL";
+    private static final String FOR_UPSTREAM = "can't follow a change in its source";
 
     private static final String FOR_THIS_RELEASE = "can't be planned by this release";
 
@@ -127,7 +127,7 @@ public final class Replanner {
                 .noneMatch(isStale)) {
             return List.of();
         }
-        Replanner replanner = new Replanner(catalog, isFrozen.or(isStale), FOR_POSTGRES, _ -> {}, newIds);
+        Replanner replanner = new Replanner(catalog, isFrozen.or(isStale), FOR_UPSTREAM, _ -> {}, newIds);
         replanner.lost = lost;
         return replanner.changesTo(catalog.views());
     }
@@ -153,7 +153,7 @@ public final class Replanner {
         if (new KnownEnums(catalog).hasChangedCast(first)) {
             // Even if the plan is the same, a view must note what its labels are now. Another database has only their
             // names.
-            return new Replanner(catalog, view -> view.id() == first.id(), FOR_POSTGRES, check, newIds)
+            return new Replanner(catalog, view -> view.id() == first.id(), FOR_UPSTREAM, check, newIds)
                     .changesTo(catalog.views());
         }
         return new Replanner(catalog, _ -> false, "can't follow the columns that its inputs have gained", check, newIds)
@@ -213,7 +213,7 @@ public final class Replanner {
                 view -> view.failure() != null
                         && (view.meanings().stream().anyMatch(written -> isFound.test(view, written))
                                 || view.words().inlined().findAny().isPresent()),
-                FOR_POSTGRES,
+                FOR_UPSTREAM,
                 _ -> {},
                 newIds);
         replanner.mend = view -> view.withMeanings(

@@ -445,7 +445,7 @@ final class InputReader {
                 throw new SqlException(
                         SqlState.UNDEFINED_TABLE,
                         "table " + table.qualifiedName()
-                                + (table.isDeclared() ? " was dropped or begun again" : " was altered in PostgreSQL")
+                                + (table.isDeclared() ? " was dropped or begun again" : " was altered in its database")
                                 + " as it was read");
             }
             if (!followed.isReadyAt(table, moment.frontier())) {

@@ -207,8 +207,8 @@ final class FollowedNames {
                                 throw new SqlException(new SqlError(
                                         SqlState.UNDEFINED_TABLE,
                                         "relation \"" + table.qualifiedName() + "\" does not exist",
-                                        "It has been renamed, dropped or left out in PostgreSQL."));
-                            case Verdict.Changed(String what) -> awaitMoment(what + " has changed in PostgreSQL");
+                                        "It has been renamed, dropped or left out in its database."));
+                            case Verdict.Changed(String what) -> awaitMoment(what + " has changed in its database");
                             case Verdict.Unknown _ ->
                                 names.use() == UsedNames.Use.MEMBERS
                                         ? Futures.stop()

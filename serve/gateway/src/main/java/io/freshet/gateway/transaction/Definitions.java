@@ -239,7 +239,7 @@ public final class Definitions {
                             + (table.isDeclared()
                                     ? table.name()
                                             + " gets its rows from a topic, and keeps the columns that it was declared with"
-                                    : "change " + table.name() + " in PostgreSQL"));
+                                    : "change " + table.name() + " in its own database"));
         }
     }
 

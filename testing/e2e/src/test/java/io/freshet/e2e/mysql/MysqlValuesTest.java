@@ -128,7 +128,18 @@ class MysqlValuesTest {
             checkCollations(shop);
             assertThat(Shop.logged(".*Copying table .* of source " + shop.name + " .*"))
                     .isEmpty();
+            checkGenerated(shop);
         }
+    }
+
+    private static void checkGenerated(Shop shop) {
+        shop.write("""
+                CREATE TABLE made (id int PRIMARY KEY, ts timestamp, kept date AS (date(ts)) STORED,
+                  d date AS (date(ts)), later int AS (day(D)), fixed int AS (day(kept)))""", "SET time_zone = '+00:00'", "INSERT INTO made (id, ts) VALUES (1, '2020-01-01 23:00')");
+        shop.assertSame("SELECT kept, fixed FROM $.made");
+        assertThat(shop.status("left_out")).contains("made.d is left out", "made.later is left out");
+        shop.write("SET time_zone = '+05:00'", "ALTER TABLE made FORCE, ALGORITHM = COPY");
+        assertThat(shop.read("SELECT kept, fixed FROM $.made")).containsExactly("2020-01-02|2");
     }
 
     private static void checkValues(Shop shop) {

@@ -107,7 +107,8 @@ class PostgresMomentsTest {
                 Writer _ = new Writer(_ -> Following.rows(busy, """
                         DO $$ BEGIN FOR i IN 1..500 LOOP PERFORM pg_current_xact_id(); ROLLBACK; END LOOP; PERFORM pg_sleep(0.01); END $$"""));
                 Chain chain = new Chain("SET synchronous_commit = off", Duration.ZERO)) {
-            String gate = Following.rows(blocker, "SELECT oid::regclass FROM pg_class WHERE relname = 'gate'").getFirst();
+            String gate = Following.rows(blocker, "SELECT oid::regclass FROM pg_class WHERE relname = 'gate'")
+                    .getFirst();
             Following.rows(blocker, "BEGIN", "LOCK " + gate + " IN ROW EXCLUSIVE MODE");
             chain.watch(40);
         } finally {
