@@ -176,9 +176,9 @@ public final class Leadership implements ShardListener {
         return shard.forks().find(command.token()) != null;
     }
 
-    /** A fork waits for its drafts to spill, before the voter would stop applying anything for that. */
-    boolean hasMemoryFor(Command command) {
-        return group.storage().hasRoomToSpare() || !(command instanceof Command.Leased leased && isForked(leased));
+    /** A big step or a fork waits for its drafts to spill, before the voter would stop applying anything for that. */
+    boolean hasMemoryForPieces() {
+        return group.storage().hasRoomToSpare();
     }
 
     ForkWatch forks() {

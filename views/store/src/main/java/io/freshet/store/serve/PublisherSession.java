@@ -88,7 +88,7 @@ final class PublisherSession implements Link.Listener<Publishing.Request> {
         while (!waiting.isEmpty()) {
             Command next = waiting.getFirst().command();
             long bytes = gatedBytes(next);
-            if (bytes > 0 && !(gate.isOpen() && leadership.hasMemoryFor(next))) {
+            if (bytes > 0 && !(gate.isOpen() && leadership.hasMemoryForPieces())) {
                 gate.await(proposeWaiting);
                 return;
             }
