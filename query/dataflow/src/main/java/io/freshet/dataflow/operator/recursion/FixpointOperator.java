@@ -1,16 +1,14 @@
 package io.freshet.dataflow.operator.recursion;
 
 import io.freshet.core.Check;
+import io.freshet.core.row.RowBuilder;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.ChunkWriter;
 import io.freshet.dataflow.batch.Layout;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.dataflow.operator.Columns;
 import io.freshet.dataflow.operator.HoldingOperator;
-import io.freshet.dataflow.operator.TreeKeys;
 import io.freshet.dataflow.operator.Workspace;
-import io.freshet.dataflow.state.SortedBag;
-import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -31,16 +29,13 @@ public abstract sealed class FixpointOperator extends HoldingOperator permits Ba
     final ChunkWriter output;
 
     private final List<HoldingOperator> holding = new ArrayList<>();
-    private final SortedBag agenda;
-    private final SortedBag.Cursor next;
-    private final ByteArrayList task = new ByteArrayList();
-    private final ByteArrayList scheduled = new ByteArrayList();
+    private final Agenda agenda;
+    private final RowBuilder task = new RowBuilder();
     private boolean settling;
 
     FixpointOperator(Op.Fixpoint fixpoint, Workspace workspace) {
         this.width = fixpoint.types().size() - 1;
-        this.agenda = workspace.store().sortedBag();
-        this.next = agenda.cursor();
+        this.agenda = new Agenda(workspace.store());
         this.output = workspace.writer(Layout.whole(width + 1), this::emit);
     }
 
@@ -64,13 +59,10 @@ public abstract sealed class FixpointOperator extends HoldingOperator permits Ba
 
     @Override
     public final void flush() {
-        while (findTask(0)) {
-            long round = TreeKeys.readLong(task, 0);
-            while (findTask(round) && TreeKeys.readLong(task, 0) == round) {
-                long count = next.count();
-                agenda.add(task, -count);
+        for (long round = agenda.beginRound(); round != Agenda.NO_ROUND; round = agenda.beginRound()) {
+            for (long count = agenda.take(task); count != 0; count = agenda.take(task)) {
                 settling = true;
-                settle(round, task.elements(), Long.BYTES, task.size() - Long.BYTES, count);
+                settle(round, task.data(), 0, task.length(), count);
                 settling = false;
                 output.makeRoom(MOST_ROWS_SETTLED);
             }
@@ -79,23 +71,9 @@ public abstract sealed class FixpointOperator extends HoldingOperator permits Ba
         }
     }
 
-    /** Reads the first task of this round or a later one, if there is any. */
-    private boolean findTask(long round) {
-        task.clear();
-        TreeKeys.appendLong(task, round);
-        boolean found = next.seek(task);
-        if (found) {
-            next.copyKey(task);
-        }
-        return found;
-    }
-
     /** Adds to a row's count in a round's agenda. */
     final void schedule(long round, byte[] row, int offset, int length, long count) {
-        scheduled.clear();
-        TreeKeys.appendLong(scheduled, round);
-        scheduled.addElements(Long.BYTES, row, offset, length);
-        agenda.add(scheduled, count);
+        agenda.add(round, row, offset, length, count);
     }
 
     /** Notes rows of the base or the step, and schedules them. */
