@@ -11,6 +11,7 @@ import io.freshet.bench.drive.Run;
 import io.freshet.bench.measure.Cost;
 import io.freshet.bench.measure.Freshness;
 import io.freshet.bench.measure.Insides;
+import io.freshet.bench.measure.Memory;
 import io.freshet.bench.measure.Meters;
 import io.freshet.bench.measure.Percentiles;
 import io.freshet.bench.scenario.BigFigures;
@@ -121,6 +122,7 @@ public final class Report {
         figure("refused_deltas", timeline.insides().refusedDeltas());
         addWorkers(timeline.insides().workers());
         addCost(timeline.cost(), meters.window().seconds());
+        addMemory(timeline.memory());
     }
 
     static Report ofStub(Load load, Run run) {
@@ -335,6 +337,15 @@ public final class Report {
         figure("peak_memory_mb", memory);
         figure("cluster_cores", Math.round(100 * sumOfNodes(cores)) / 100.0);
         figure("cluster_memory_mb", Math.round(sumOfNodes(memory)));
+    }
+
+    private void addMemory(Memory memory) {
+        if (!memory.proportionalMb().isEmpty()) {
+            figure("proportional_memory_mb", memory.proportionalMb());
+            figure("page_cache_mb", memory.cachedMb());
+            figure("cluster_proportional_mb", Math.round(sumOfNodes(memory.proportionalMb())));
+            figure("cluster_page_cache_mb", Math.round(sumOfNodes(memory.cachedMb())));
+        }
     }
 
     private void figure(String name, Object value) {

@@ -5,6 +5,7 @@ import io.freshet.bench.drive.Run;
 import io.freshet.bench.measure.Clock;
 import io.freshet.bench.measure.Cost;
 import io.freshet.bench.measure.Insides;
+import io.freshet.bench.measure.Memory;
 import io.freshet.bench.measure.Tick;
 import io.freshet.bench.measure.WorstWaits;
 import io.freshet.bench.scenario.Cluster;
@@ -29,11 +30,15 @@ final class Timeline implements AutoCloseable, Stage.Notes {
 
     private static final double QUEUEING_MILLIS = 200;
 
+    /** Linux walks a process's page tables to answer, and holds up its mappings meanwhile. */
+    private static final int SECONDS_PER_MEMORY_SAMPLE = 5;
+
     private final Run run;
     private final Cluster cluster;
     private final PrintWriter out;
     private final Supplier<Insides> counted;
     private final Cost cost = new Cost();
+    private final Memory memory = new Memory();
     private final List<Second> seconds = new CopyOnWriteArrayList<>();
     private final List<Event> events = new CopyOnWriteArrayList<>();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
@@ -73,6 +78,7 @@ final class Timeline implements AutoCloseable, Stage.Notes {
         run.meters().window().close();
         cost.sample(cluster.uses());
         insides = counted.get();
+        memory.sample(cluster.memory());
     }
 
     /** Lets the load go on for so long after the window, while somebody takes machines away. */
@@ -119,6 +125,10 @@ final class Timeline implements AutoCloseable, Stage.Notes {
         return cost;
     }
 
+    Memory memory() {
+        return memory;
+    }
+
     /** From the scenario's last event to the end of the last second in which a view was over 2 s behind. */
     double recoverySeconds() {
         long lastStall = seconds.stream()
@@ -150,6 +160,9 @@ final class Timeline implements AutoCloseable, Stage.Notes {
             seconds.add(second);
             out.printf("%5d s %s%n", second.second(), tick.line());
             cost.sample(cluster.uses());
+            if (second.second() % SECONDS_PER_MEMORY_SAMPLE == 0) {
+                memory.sample(cluster.memory());
+            }
         } else if (isLosing) {
             WorstWaits.Millis waits = run.meters().worstWaits().take();
             worstWhileLosingMs = Math.max(worstWhileLosingMs, waits.stayed());

@@ -3,6 +3,7 @@ package io.freshet.bench.scenario;
 import io.freshet.bench.measure.Cost;
 import io.freshet.bench.measure.Heaps;
 import io.freshet.bench.measure.Insides;
+import io.freshet.bench.measure.Memory;
 import io.freshet.bench.measure.NodeProcess;
 import io.freshet.bench.wire.Endpoint;
 import java.io.IOException;
@@ -35,6 +36,9 @@ public interface Cluster {
 
     /** What each running node has used, and this process too, as {@link Cost#DRIVER}. */
     List<Cost.Use> uses();
+
+    /** The memory of each node that runs on this machine. It takes some tens of milliseconds to find out. */
+    List<Memory.Use> memory();
 
     /** Each node's heap, as of its last heartbeat. */
     List<Heaps.Use> heaps();

@@ -5,7 +5,9 @@ import static io.freshet.cli.CommandException.require;
 import io.freshet.bench.measure.Cost;
 import io.freshet.bench.measure.Heaps;
 import io.freshet.bench.measure.Insides;
+import io.freshet.bench.measure.Memory;
 import io.freshet.bench.measure.NodeProcess;
+import io.freshet.bench.measure.Pages;
 import io.freshet.bench.scenario.Cluster;
 import io.freshet.bench.wire.Endpoint;
 import io.freshet.cli.machines.Placer;
@@ -80,6 +82,19 @@ public final class BenchCluster implements Cluster, AutoCloseable {
             footprint.ifPresent(used -> uses.add(use(node.name(), node.role().label(), used)));
         }
         return uses;
+    }
+
+    @Override
+    public List<Memory.Use> memory() {
+        return !isHere()
+                ? List.of()
+                : processes().stream()
+                        .filter(process -> !process.role().equals(Cost.DRIVER))
+                        .map(process -> new Memory.Use(
+                                process.role(),
+                                Pages.proportionalBytes(process.pid()),
+                                Pages.cachedBytes(cluster.folder().nodeFolder(process.node()))))
+                        .toList();
     }
 
     @Override
