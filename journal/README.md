@@ -156,6 +156,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [What is left of Lumen's cost](cost-by-thread.md)
 - [JVM options for 34 nodes on one machine](collectors-and-compilers.md)
 - [Lumen in 20 GB](memory-plan.md)
+- [Where the memory goes](where-the-memory-goes.md)
 - [Starting 25 JVMs on two cores](launcher.md)
 
 ## Many machines and their failures
