@@ -42,6 +42,11 @@ record Layer(RowMapView rows, RowMapView removed) {
         return rows.get(key) != null || removed.get(key) != null;
     }
 
+    void applyTo(RowMap map) {
+        rows.forEach(map::put);
+        removed.forEach((key, _) -> map.remove(key));
+    }
+
     long heapBytes() {
         return heapBytes(rows.size() + removed.size(), rows.byteSize() + removed.byteSize());
     }

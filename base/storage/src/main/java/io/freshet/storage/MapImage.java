@@ -1,14 +1,22 @@
 package io.freshet.storage;
 
+import io.freshet.core.Check;
 import io.freshet.core.storage.DiskMap;
+import io.freshet.core.storage.Filler;
+import io.freshet.core.storage.RowMap;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
+import io.freshet.runtime.Pool;
+import io.freshet.runtime.SideBySide;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link SpillingMap} at one time: layers in memory over what is on disk, in which a key's topmost entry counts. */
 public final class MapImage implements RowMapView {
+    private static final int MOST_HELPERS = 2;
+
     /** The newest first. */
     private final List<Layer> layers;
 
@@ -94,6 +102,27 @@ public final class MapImage implements RowMapView {
         return layers.stream()
                 .flatMap(layer -> Stream.of(layer.rows(), layer.removed()))
                 .toList();
+    }
+
+    /** Copies every entry into a new map, on several threads. */
+    RowMap toHeap(Pool pool) {
+        RowMap all = RowMap.inMemory(size, byteSize + size * MapPieces.LENGTH_BYTES);
+        Filler filler = all.filler(size, byteSize);
+        long width = END / Filler.STRETCHES;
+        long[] entries = new long[Filler.STRETCHES];
+        long[] bytes = new long[Filler.STRETCHES];
+        SideBySide.run(pool, MOST_HELPERS, Filler.STRETCHES, stretch -> {
+            long[] added = new long[2];
+            scan(stretch * width, (stretch + 1) * width, (key, value) -> {
+                Check.that(filler.add(key.place(), key, value), "a map has a key twice");
+                added[0]++;
+                added[1] += key.length() + value.length();
+            });
+            entries[stretch] = added[0];
+            bytes[stretch] = added[1];
+        });
+        filler.finish(Arrays.stream(entries).sum(), Arrays.stream(bytes).sum());
+        return all;
     }
 
     /** The map on disk that {@link #scanChanges} amends, or null if there is none that a checkpoint can refer to. */

@@ -27,6 +27,9 @@ public final class SpillingMap implements RowMap {
 
     private static final int LEAST_GROWTH = 4;
 
+    /** So many take a millisecond or two. */
+    private static final int MOST_CHANGES_ON_THE_LOOP = 2_000;
+
     private RowMap rows;
     private long reservedBytes;
 
@@ -340,6 +343,35 @@ public final class SpillingMap implements RowMap {
                     done.run();
                 },
                 failed);
+    }
+
+    /**
+     * Makes it a plain map on the heap again, off the loop. It can be used meanwhile, but not drained. No spill is under way. A
+     * failure loses nothing.
+     */
+    void bringBack(Env env, Runnable done, Consumer<DiskException> failed) {
+        MapImage whole = freeze();
+        Pool pool = env.pool();
+        Spills.<RowMap>run(env, () -> whole.toHeap(pool), all -> catchUp(env, all, Long.MAX_VALUE, done), failed);
+    }
+
+    /** Adds the changes that have come since {@code all} was made: off the loop too, for as long as they are many and get fewer. */
+    private void catchUp(Env env, RowMap all, long lastChanges, Runnable done) {
+        Lower below = Check.notNull(lower, "a frozen map's lower part");
+        Check.that(below.floor == 0, "a map was drained on its way back to the heap");
+        Layer changes = new Layer(rows.image(), below.removed.image());
+        long count = rows.size() + below.removed.size();
+        if (count > MOST_CHANGES_ON_THE_LOOP && count < lastChanges) {
+            var _ = freeze();
+            env.offload(() -> changes.applyTo(all), () -> catchUp(env, all, count, done));
+            return;
+        }
+        changes.applyTo(all);
+        Check.that(all.size() == below.size, "a map of %d entries came back with %d", below.size, all.size());
+        rows = all;
+        reservedBytes = 0;
+        lower = null;
+        done.run();
     }
 
     /** Starts a spill: later changes go to a new layer. Returns all that lies under it. */

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one loop's maps within {@link Env#mapMemoryBytes}. Past that it spills the biggest, or many small ones together, and at half as
- * much again it holds up whoever writes them.
+ * much again it holds up whoever writes them. Below that, maps {@linkplain Residence move} only as their owners ask.
  */
 public final class Storage {
     private static final Duration PERIOD = Duration.ofMillis(500);
@@ -52,6 +52,7 @@ public final class Storage {
     private final List<Runnable> waitingForRoom = new ArrayList<>();
     private final Queue<Runnable> waitingSaves = new ArrayDeque<>();
     private final Packs packs = new Packs();
+    private final Residence residence;
 
     private Set<DiskMap> onDisk = Set.of();
     private Runnable onShrunk = () -> {};
@@ -79,6 +80,7 @@ public final class Storage {
     public Storage(Env env, LongSupplier limit) {
         this.env = env;
         this.limit = limit;
+        this.residence = new Residence(env);
         this.limitBytes = limit.getAsLong();
         env.every(PERIOD, this::measure);
     }
@@ -88,6 +90,16 @@ public final class Storage {
 
         owners.add(owner);
         return () -> owners.remove(owner);
+    }
+
+    /** Those of the watched maps that this owner lists are seldom searched, so they go to files even while there is room. */
+    public void keepInFiles(MapOwner owner) {
+        residence.keepInFiles(owner);
+    }
+
+    /** Those that this one lists are searched all the time, and never drained. They come back from their files when there is room. */
+    public void keepOnHeap(MapOwner owner) {
+        residence.keepOnHeap(owner);
     }
 
     /** Says when half of what was saved or held has gone, so that only another checkpoint would free its files. */
@@ -197,9 +209,12 @@ public final class Storage {
             busy = true;
             waitingSaves.remove().run();
         } else if (heapBytes > limitBytes && census.biggest != null) {
+            residence.rest();
             spill(census, census.biggest);
         } else {
             pack(packs.stragglers(census.packable));
+            busy = busy
+                    || residence.start(allowed - allowed / 4 - heapBytes, onDisk.size() < MANY_ON_DISK, this::onIdle);
         }
     }
 

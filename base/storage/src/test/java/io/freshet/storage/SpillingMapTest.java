@@ -65,6 +65,67 @@ class SpillingMapTest {
                 .isLessThanOrEqualTo(MEMORY_BYTES);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void mapsAgreeWithAModelWhileTheyMoveToFilesAndBack(long seed) {
+        start(seed, 1 << 30);
+        Random random = new Random(seed);
+        Copy moving = copies.getFirst();
+        boolean[] isSearched = {false};
+        storage.keepInFiles(
+                visitor -> copies.stream().filter(_ -> !isSearched[0]).forEach(each -> visitor.accept(each.map)));
+        storage.keepOnHeap(
+                visitor -> copies.stream().filter(_ -> isSearched[0]).forEach(each -> visitor.accept(each.map)));
+        Map<MapImage, Map<String, String>> images = new LinkedHashMap<>();
+        for (int turn = 0; turn < 8; turn++, isSearched[0] = !isSearched[0]) {
+            change(moving, random);
+            sim.runFor(Duration.ofMillis(isSearched[0] ? 0 : 4_900));
+            for (int round = 0; round < 30; round++) {
+                // Enough changes come at once for some of them to be caught up with off the loop.
+                for (int times = random.nextInt(3) == 0 ? 30 : 1; times > 0; times--) {
+                    change(moving, random);
+                }
+                storage.noteWritten(1 << 30);
+                switch (random.nextInt(12)) {
+                    case 0 -> copies.add(new Copy(moving.map.fork(), new HashMap<>(moving.model)));
+                    case 1 -> images.put(moving.map.image(), Map.copyOf(moving.model));
+                    case 2 -> copies.add(restored(moving, random));
+                    default -> sim.runFor(Duration.ofNanos(random.nextInt(round < 10 ? 300_000 : 80_000_000)));
+                }
+                if (copies.size() > 2) {
+                    Copy leaving = copies.remove(1);
+                    assertHolds(leaving.map, leaving.model);
+                }
+            }
+            sim.runFor(Duration.ofSeconds(6));
+            assertThat(moving.map.hasSpilled()).isEqualTo(!isSearched[0]);
+            copies.forEach(copy -> assertHolds(copy.map, copy.model));
+        }
+        images.forEach(SpillingMapTest::assertHolds);
+    }
+
+    @Test
+    void aMapThatWouldNotFitStaysInItsFiles() {
+        start(5);
+        Copy copy = copies.getFirst();
+        storage.keepOnHeap(visitor -> visitor.accept(copy.map));
+        Random random = new Random(5);
+        for (int round = 0; round < 40; round++) {
+            change(copy, random);
+            sim.runFor(Duration.ofMillis(5));
+        }
+        sim.runFor(Duration.ofMinutes(1));
+        assertThat(copy.map.onDisk()).isNotNull();
+
+        List.copyOf(copy.model.keySet()).stream().skip(50).forEach(key -> {
+            copy.model.remove(key);
+            copy.map.remove(slice(key));
+        });
+        sim.runFor(Duration.ofMinutes(1));
+        assertThat(copy.map.hasSpilled()).isFalse();
+        assertHolds(copy.map, copy.model);
+    }
+
     @Test
     void aSpilledMapIsDrainedOnceWhileKeysAreRemovedAheadOfIt() {
         start(7);
@@ -145,8 +206,15 @@ class SpillingMapTest {
     }
 
     private void start(long seed) {
+        start(seed, MEMORY_BYTES);
+    }
+
+    private void start(long seed, int memoryBytes) {
         sim = new Simulation(
-                seed, SimClusters.of(List.of(), 1, 1, 1).withSetting("storage.memory_bytes", MEMORY_BYTES));
+                seed,
+                SimClusters.of(List.of(), 1, 1, 1)
+                        .withSetting("storage.memory_bytes", memoryBytes)
+                        .withSetting("storage.buffer_bytes", 1000));
         env = sim.tool("owner");
         storage = new Storage(env);
         var _ = storage.watch(visitor -> copies.forEach(copy -> visitor.accept(copy.map)));

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -41,6 +42,14 @@ class RandomFaultsTest {
     @MethodSource("seeds")
     void everyAnswerFitsOneSerialHistory(long seed) {
         new Run(seed, Traffic.PLAIN).runAndCheck();
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void everyAnswerFitsWhileTablesMoveToFilesAndBack(long seed) {
+        Traffic traffic = Traffic.values()[(int) (seed % Traffic.values().length)];
+        new Run(seed, traffic, "storage.memory_bytes", 1 << 30, "storage.buffer_bytes", 2000, "storage.gather_ms", 0)
+                .runAndCheck();
     }
 
     @Test
@@ -74,12 +83,10 @@ class RandomFaultsTest {
         private int busySessions;
         private boolean stopped;
 
-        Run(long seed, Traffic traffic) {
+        Run(long seed, Traffic traffic, Object... moreSettings) {
             this.prepares = traffic != Traffic.PLAIN;
             this.isWide = traffic == Traffic.SIDE_BY_SIDE;
-            source = new SimulatedSource(
-                    seed,
-                    Ledger.SCHEMA,
+            Stream<Object> settings = Stream.of(
                     "consensus.checkpoint_bytes",
                     20_000,
                     "source.replica_checkpoint_bytes",
@@ -90,6 +97,10 @@ class RandomFaultsTest {
                     seed % 2 == 0 ? 30_000 : 3_000_000,
                     "source.prepare_rows",
                     prepares ? 100 + 200 * (seed % 7) : 50_000);
+            source = new SimulatedSource(
+                    seed,
+                    Ledger.SCHEMA,
+                    Stream.concat(settings, Stream.of(moreSettings)).toArray());
             sim = source.sim;
         }
 

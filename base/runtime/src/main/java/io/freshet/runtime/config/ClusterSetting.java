@@ -41,6 +41,8 @@ public final class ClusterSetting<T> {
     public static final ClusterSetting<String> JAVA_OPTIONS = text("java_options");
     public static final ClusterSetting<Long> MEMORY_MB = count("memory_mb", 0, 0, Integer.MAX_VALUE);
     public static final ClusterSetting<Long> STORAGE_MEMORY_BYTES = bytes("storage.memory_bytes", Heap.FOR_CACHES / 3);
+    public static final ClusterSetting<Long> STORAGE_BUFFER_BYTES = bytes("storage.buffer_bytes", 16 * MB);
+    public static final ClusterSetting<Duration> STORAGE_GATHERING = time("storage.gather_ms", "ms", 5000, 0);
     public static final ClusterSetting<Long> HISTORY_BASE = count("history.base", 0, 0, ANY);
 
     /** When the nodes were first placed, in seconds since 1970 by the clock of whoever did that, or 0 if it isn't known. */

@@ -64,6 +64,7 @@ public final class Replica {
                 builtIn ? new Pusher(env.fork("push"), _ -> true) : new Pusher(env, table -> database.defines(table));
         this.storage = new Storage(env);
         var _ = storage.watch(this::forEachMap);
+        storage.keepInFiles(visitor -> database.forEachBase(visitor));
         this.housekeeper = new Housekeeper(env, storage, () -> database);
         this.log = new ReplicaLog(env, storage);
         this.nextMendingNanos = env.nanoTime();

@@ -86,6 +86,11 @@ public final class Database implements MapOwner {
         visitor.accept(archive.entries);
     }
 
+    /** Lists the maps that hold the tables' settled rows. Applying a change needs no search of those. */
+    public void forEachBase(Consumer<SpillingMap> visitor) {
+        tables.values().forEach(table -> visitor.accept(table.base()));
+    }
+
     public Receipts receipts() {
         return receipts;
     }
