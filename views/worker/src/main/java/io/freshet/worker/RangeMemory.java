@@ -40,6 +40,7 @@ final class RangeMemory {
         this.overflow = new Overflow(
                 env.disk(),
                 work -> env.pool().execute(Pool.Priority.SPARE, work),
+                env::nanoTime,
                 () -> Math.min(mostRoom, share.roomBytes()) / slices,
                 env.config().get(ClusterSetting.WORKER_STRUCTURE_BYTES)
                         / Math.ceilDiv(slices, SLICES_WITH_WHOLE_STRUCTURES),

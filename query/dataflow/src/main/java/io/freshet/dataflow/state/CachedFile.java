@@ -7,48 +7,42 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A sorted file, and the pages of it that are in memory. Searches by hash land all over a file, so no page is better than
- * another: the files that are searched most for their size get to keep pages, and keep the first that they read.
+ * another: the files that are searched {@linkplain Use enough} for their size get to keep pages, and keep the first that they read.
  */
 final class CachedFile {
     static final int PAGE_BLOCKS = Sizes.of(32, 2);
 
     private static final int MOST_PAGE_BYTES = 1 << 20;
 
-    /** Reading a page costs about as much as reading a few blocks singly, so it waits until those have been. */
-    private static final int READS_PER_PAGE_TO_KEEP = 2;
-
-    private static final int READS_PER_PAGE_TO_AGE = 32;
+    /** Pages that have been read stay until they are used so many times less. */
+    private static final int TIMES_LESS_TO_DROP = 4;
 
     private final SortedFile file;
     private final HeapStore memory;
     private final byte[] @Nullable [] pages;
+    private final Use use;
     private long cachedBytes;
     private long allowedBytes;
-    private long reads;
+    private double paidShare;
     private int nextDropped;
 
-    /** @param reads how often its entries have been read of late */
-    CachedFile(SortedFile file, HeapStore memory, long reads) {
+    CachedFile(SortedFile file, HeapStore memory, Use use) {
         this.file = file;
         this.memory = memory;
         this.pages = new byte[Math.ceilDiv(file.index().blocks(), PAGE_BLOCKS)][];
-        this.reads = reads;
+        this.use = use;
         memory.account(file.heapBytes());
     }
 
-    /** Divides memory among files, and drops the pages of those that have too many. It reorders the list. */
-    static void share(List<CachedFile> files, long bytes) {
-        files.sort(Comparator.comparingDouble(each -> (double) -each.reads / each.bytes()));
+    /** Divides memory among the files that pay for it, and drops the pages of those that have too many. It reorders the list. */
+    static void share(List<CachedFile> files, long bytes, long now) {
+        files.forEach(each -> each.paidShare = each.use.paidBytes(now) / (double) each.bytes());
+        files.sort(Comparator.comparingDouble(each -> -each.paidShare));
         long left = Math.max(0, bytes);
-        long unaged = 0;
         for (CachedFile each : files) {
-            boolean isWorthIt = each.reads >= (long) READS_PER_PAGE_TO_KEEP * each.pages.length;
-            each.allow(Math.min(left, isWorthIt ? each.bytes() : each.cachedBytes));
+            long kept = each.paidShare * TIMES_LESS_TO_DROP >= 1 ? each.cachedBytes : 0;
+            each.allow(Math.min(left, each.paidShare >= 1 ? each.bytes() : kept));
             left -= each.allowedBytes;
-            unaged += each.reads - (long) READS_PER_PAGE_TO_AGE * each.pages.length;
-        }
-        if (unaged > 0) {
-            files.forEach(each -> each.reads /= 2);
         }
     }
 
@@ -64,13 +58,13 @@ final class CachedFile {
         return cachedBytes;
     }
 
-    long reads() {
-        return reads;
+    Use use() {
+        return use;
     }
 
     /** The page that holds a block, or null if the block is to be read alone. */
     byte @Nullable [] pageOf(int block) {
-        reads++;
+        use.add(1, Use.SEARCH_NANOS);
         byte[] page = pages[block / PAGE_BLOCKS];
         return page != null || cachedBytes >= allowedBytes ? page : load(block / PAGE_BLOCKS);
     }

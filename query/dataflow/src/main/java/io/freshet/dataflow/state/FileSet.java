@@ -17,6 +17,7 @@ final class FileSet {
     private static final int ENTRIES_PER_RETRACTION = 6;
 
     private final HeapStore memory;
+    private final Spiller spiller;
     private final OwnedFiles owned;
     private final List<CachedFile> files = new ArrayList<>();
     private final List<CachedFile> merging = new ArrayList<>();
@@ -24,8 +25,9 @@ final class FileSet {
     /** Merged files that a cursor may still be in. */
     private final List<SortedFile> retired = new ArrayList<>();
 
-    FileSet(HeapStore store, OwnedFiles owned) {
-        this.owned = owned;
+    FileSet(HeapStore store, Spiller spiller) {
+        this.spiller = spiller;
+        this.owned = spiller.owned();
         this.memory = store.subtotal();
     }
 
@@ -50,7 +52,9 @@ final class FileSet {
         if (file.size().entries() == 0) {
             owned.closeSoon(file.file());
         } else {
-            files.add(new CachedFile(file, memory, sum(sources, CachedFile::reads)));
+            Use use = spiller.newUse(Use.PAGE_SPAN_NANOS);
+            sources.forEach(source -> use.inherit(source.use(), spiller.now()));
+            files.add(new CachedFile(file, memory, use));
         }
         retire(sources);
         files.sort(Comparator.comparingLong(each -> -each.bytes()));
@@ -103,10 +107,9 @@ final class FileSet {
         int count = tape.number(files.size());
         for (int i = 0; i < count; i++) {
             if (tape.isLoading()) {
-                files.add(new CachedFile(SortedFile.load(tape, kind, owned), memory, tape.word(0)));
+                files.add(new CachedFile(SortedFile.load(tape, kind, owned), memory, spiller.newUse(Use.PAGE_SPAN_NANOS)));
             } else {
                 files.get(i).file().save(tape);
-                tape.word(files.get(i).reads());
             }
         }
     }

@@ -145,6 +145,9 @@ final class HeapStore implements StateStore, Tape.Part {
 
     @Override
     public void load(Tape.Source source) {
+        if (spiller != null) {
+            spiller.noteLoaded();
+        }
         Tape.load(parts, source);
     }
 

@@ -10,21 +10,24 @@ import java.util.function.LongSupplier;
  * Where a range's state goes when it outgrows its memory.
  *
  * @param background runs the writing of a file on another thread, or later. The range runs it itself if it can't wait.
+ * @param nanoTime the clock by which state is found to be busy
  * @param roomBytes how much of the heap the state may take now
- * @param structureBytes a table, index or tree that takes more than this moves to files even if there is room
+ * @param structureBytes a table, index or tree that takes more than this moves to files even if there is room, and one that
+ *     is not busy at a quarter of this
  * @param diskBytes the most that may go to disk; past it, a call fails with SQLSTATE 54000
  * @param setting the one that says so
  */
 public record Overflow(
         ScratchFiles scratch,
         Executor background,
+        LongSupplier nanoTime,
         LongSupplier roomBytes,
         long structureBytes,
         long diskBytes,
         String setting) {
     public Overflow(
-            ScratchFiles scratch, Executor background, LongSupplier roomBytes, long structureBytes, long diskBytes) {
-        this(scratch, background, roomBytes, structureBytes, diskBytes, "worker.range_disk_bytes");
+            ScratchFiles scratch, Executor background, LongSupplier nanoTime, LongSupplier roomBytes, long structureBytes, long diskBytes) {
+        this(scratch, background, nanoTime, roomBytes, structureBytes, diskBytes, "worker.range_disk_bytes");
     }
 
     /** Other nodes may share the disk, and their logs can't wait. */

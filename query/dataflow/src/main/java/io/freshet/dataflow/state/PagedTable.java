@@ -2,6 +2,7 @@ package io.freshet.dataflow.state;
 
 import io.freshet.core.Hashing;
 import io.freshet.core.row.RowBuilder;
+import java.util.function.IntConsumer;
 
 /** A record is its words, perhaps an id, its key's length and its key. */
 sealed class PagedTable implements KeyedTable, Tape.Part permits SpillingTable {
@@ -99,6 +100,11 @@ sealed class PagedTable implements KeyedTable, Tape.Part permits SpillingTable {
     /** Some entry of a table that isn't empty. */
     final int any() {
         return (int) slots.any();
+    }
+
+    /** No entry may be added or removed meanwhile. */
+    final void forEachEntry(IntConsumer visitor) {
+        slots.forEach(visitor);
     }
 
     final void clear() {

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The way back for an index that a fill has set aside in a file, though it would fit on the heap. Once it proves busy, its files are
+ * The way back for an index that has been set aside in a file, though it would fit on the heap. Once it proves {@linkplain Use busy}, its files are
  * copied into a hashed index, a few rows between passes. The bag goes on serving meanwhile, so the copy can be dropped at any time. The
  * bag's latest changes are added last.
  */
@@ -26,8 +26,13 @@ final class Rehashing implements Tape.Part {
     private final Spiller spiller;
     private final SpillingBag bag;
     private final int keyColumns;
+    private final Use use;
 
     private boolean isSetAside;
+
+    /** What it took on the heap, or would have, when it was set aside. */
+    private long leftBytes;
+
     private long uses;
     private long searchesOfPass;
     private int passes;
@@ -38,11 +43,13 @@ final class Rehashing implements Tape.Part {
         this.spiller = spiller;
         this.bag = bag;
         this.keyColumns = keyColumns;
+        this.use = spiller.newUse(Use.STRUCTURE_SPAN_NANOS);
     }
 
-    /** Says that all the index's rows are now in the bag, and whether they may come back. */
-    void begin(boolean fitsOnHeap) {
-        isSetAside = fitsOnHeap;
+    /** Says that all the index's rows are now in the bag, and what they take if they are hashed. */
+    void begin(long hashedBytes) {
+        isSetAside = !spiller.isBig(hashedBytes);
+        leftBytes = hashedBytes;
         uses = 0;
         searchesOfPass = 0;
     }
@@ -51,12 +58,19 @@ final class Rehashing implements Tape.Part {
         return isSetAside;
     }
 
+    /** What the index gains by being hashed, whether it is or not. */
+    Use use() {
+        return use;
+    }
+
     void countSearches(int count) {
+        use.add(count, Use.SEARCH_NANOS);
         uses += count;
         searchesOfPass += count;
     }
 
     void countChanges(int count) {
+        use.add(count, Use.CHANGE_NANOS);
         uses += count;
     }
 
@@ -97,6 +111,8 @@ final class Rehashing implements Tape.Part {
     public void transfer(Tape tape) {
         isSetAside = tape.flag(isSetAside);
         uses = tape.word(uses);
+        leftBytes = tape.word(leftBytes);
+        use.transfer(tape);
     }
 
     private @Nullable Copy dueCopy() {
@@ -108,6 +124,9 @@ final class Rehashing implements Tape.Part {
             return null;
         }
         long expectedBytes = FileSet.sum(bag.files().all(), CachedFile::bytes) + entries * PagedIndex.BYTES_A_ROW;
+        if (copy == null && Math.max(expectedBytes, leftBytes) > spiller.limitAtRest(use, 1)) {
+            return null;
+        }
         if (!spiller.hasRoomFor(copy == null ? expectedBytes : 0)) {
             dropCopy();
             uses = 0;

@@ -3,6 +3,7 @@ package io.freshet.dataflow.state;
 import io.freshet.core.Bytes;
 import io.freshet.dataflow.batch.Sizes;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 
 /**
  * Finds an arena's records by their leading bytes, with linear probing. A slot holds a hash beside its record, so a
@@ -14,6 +15,8 @@ final class Slots {
     private static final int CACHED_CAPACITY = 1 << 8;
     /** A table this small isn't worth shrinking. */
     private static final int KEPT_CAPACITY = Sizes.of(1 << 14, 16);
+
+    private static final int VISITED_TOGETHER = 128;
 
     /** It is odd, so it reaches every slot. */
     private static final int STRIDE = 0x9E3779B1;
@@ -108,6 +111,23 @@ final class Slots {
         long slot = slots[lastTaken];
         remove(hashOf(slot), (int) slot);
         return slot;
+    }
+
+    /** Visits every record. A few are loaded together beforehand, so that their cache misses overlap. */
+    void forEach(IntConsumer visitor) {
+        for (int from = 0; from < slots.length; from += VISITED_TOGETHER) {
+            int to = Math.min(slots.length, from + VISITED_TOGETHER);
+            long sum = 0;
+            for (int at = from; at < to; at++) {
+                sum += slots[at] == 0 ? 0 : arena.getInt((int) slots[at], keyAt - Integer.BYTES);
+            }
+            touched = sum;
+            for (int at = from; at < to; at++) {
+                if (slots[at] != 0) {
+                    visitor.accept((int) slots[at]);
+                }
+            }
+        }
     }
 
     boolean startsWith(int record, byte[] key, int offset, int length) {

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 /**
  * Keeps a range's state within its memory. Half of that is for structures on the heap. Past it the biggest moves: a bag's tree
  * to a file, in the background, and what is hashed to a bag. The rest is for the files' indexes, and for the pages that are read most.
+ * While there is room, what stays on the heap is what {@linkplain Use pays} for that.
  */
 final class Spiller {
     /** Past the room by this share of it, work waits for rows to move. Structures on the heap always get as much. */
@@ -23,6 +24,9 @@ final class Spiller {
 
     /** Files that only save memory may take this share of the limit, which all of a range's slices must keep together. */
     private static final int SET_ASIDE_DISK_SHARE = 256;
+
+    /** A structure may have this share of its limit however little it is used. */
+    private static final int UNPAID_SHARE = 4;
 
     private static final int MOST_TREES_WRITTEN = 2;
     private static final int MOST_MOVING = 2;
@@ -70,8 +74,8 @@ final class Spiller {
         /** No operator is at work. */
         default void fillEnded() {}
 
-        /** How big it may be while there is room, as a multiple of {@link Overflow#structureBytes}. */
-        double timesUsualLimit(boolean filling);
+        /** How big it may be while there is room. */
+        double limitBytes();
     }
 
     private final StateStore whole;
@@ -82,10 +86,15 @@ final class Spiller {
     private final List<Hashed> hashed = new ArrayList<>();
     private final FilePrefetch prefetch = new FilePrefetch();
     private boolean filling = true;
+
+    /** The first step after a checkpoint counts as a fill too, but by then each structure is where its use has put it. */
+    private boolean wasLoaded;
+
     private int burstSteps;
     private boolean untidy;
     private boolean hasRehashed;
     private int calls;
+    private long now;
 
     // As of the last review.
     private final List<CachedFile> files = new ArrayList<>();
@@ -96,6 +105,7 @@ final class Spiller {
     Spiller(StateStore whole, Overflow overflow) {
         this.whole = whole;
         this.overflow = overflow;
+        this.now = overflow.nanoTime().getAsLong();
         this.owned = new OwnedFiles(overflow.background());
         this.writes = new BackgroundWrites(overflow.background());
     }
@@ -106,6 +116,30 @@ final class Spiller {
 
     FilePrefetch prefetch() {
         return prefetch;
+    }
+
+    /** The time of the last review. */
+    long now() {
+        return now;
+    }
+
+    Use newUse(long spanNanos) {
+        return new Use(spanNanos, now);
+    }
+
+    /** How big a structure with this use may be between bursts, if a busy one may be so many times {@link Overflow#structureBytes}. */
+    double limitAtRest(Use use, int times) {
+        double most = (double) overflow.structureBytes() * times;
+        return Math.clamp(use.paidBytes(now), most / UNPAID_SHARE, most);
+    }
+
+    /** The same in a fill or a burst. */
+    double limitOfHashed() {
+        return (double) overflow.structureBytes() * Hashed.TIMES_IN_A_FILL;
+    }
+
+    boolean isInBurst() {
+        return burstSteps > 0;
     }
 
     void add(SpillingBag bag) {
@@ -131,6 +165,14 @@ final class Spiller {
         burstSteps = filling ? 0 : STEPS_AFTER_A_BURST;
     }
 
+    void noteLoaded() {
+        wasLoaded = true;
+    }
+
+    boolean wasLoaded() {
+        return wasLoaded;
+    }
+
     boolean isFilling() {
         return filling;
     }
@@ -145,6 +187,11 @@ final class Spiller {
         return bytes > overflow.structureBytes() / LEAST_SET_ASIDE_SHARE
                 && diskBytes() + bytes <= overflow.diskBytes() / SET_ASIDE_DISK_SHARE
                 && !overflow.isDiskFull();
+    }
+
+    /** Whether a hashed structure of this size can be sorted into a file at once, which takes a copy of it. */
+    boolean maySort(long bytes) {
+        return hasRoomFor(bytes) && hasDisk();
     }
 
     /** Whether the structures on the heap could grow by so much before one had to move. */
@@ -168,6 +215,10 @@ final class Spiller {
     void stepEnded() {
         if (filling) {
             hashed.forEach(Hashed::fillEnded);
+            if (!wasLoaded) {
+                bags.forEach(bag -> bag.use().forget());
+                files.forEach(file -> file.use().forget());
+            }
         }
         untidy |= filling || burstSteps == 1;
         burstSteps = Math.max(0, burstSteps - 1);
@@ -249,6 +300,7 @@ final class Spiller {
 
     private void review(long room) {
         calls = 0;
+        now = overflow.nanoTime().getAsLong();
         writes.takeDone();
         owned.startClosing();
         listFiles();
@@ -273,7 +325,7 @@ final class Spiller {
             // The structures shrink and grow with each write, and pages that made way only for that would be read again
             // and again.
             recentPeakBytes = Math.max(structures, recentPeakBytes - recentPeakBytes / 1024);
-            CachedFile.share(files, room - indexBytes - recentPeakBytes);
+            CachedFile.share(files, room - indexBytes - recentPeakBytes, now);
         }
         reviewedBytes = whole.bytes();
     }
@@ -294,17 +346,14 @@ final class Spiller {
 
     private void moveBiggest(boolean isShort, long room) {
         long leastBytes = room / LEAST_SPILLED_SHARE;
-        double usualBytes = (double) overflow.structureBytes();
         // Moving takes the range's own time, so unless memory is short only a little is added to each step.
         boolean mayMove = isShort || hashed.stream().filter(Spiller::isLeaving).count() < MOST_MOVING;
         Optional<Hashed> toMove = hashed.stream()
                 .filter(each -> mayMove && !each.isMoving())
-                .filter(each -> each.hashedBytes()
-                        > (isShort ? leastBytes : usualBytes * each.timesUsualLimit(filling || burstSteps > 0)))
+                .filter(each -> each.hashedBytes() > (isShort ? leastBytes : each.limitBytes()))
                 .max(Comparator.comparingLong(Hashed::hashedBytes));
         Optional<SpillingBag> toWrite = bags.stream()
-                .filter(bag -> bag.changedBytes()
-                        > (isShort ? leastBytes : usualBytes * (burstSteps > 0 ? TIMES_IN_A_BURST : 1)))
+                .filter(bag -> bag.changedBytes() > (isShort ? leastBytes : limitOf(bag)))
                 .max(Comparator.comparingLong(SpillingBag::changedBytes));
         boolean moves = toMove.isPresent()
                 && (!isShort
@@ -316,6 +365,13 @@ final class Spiller {
         if (!isShort || !moves || isUrgent()) {
             toWrite.ifPresent(this::write);
         }
+    }
+
+    private double limitOf(SpillingBag bag) {
+        if (filling || isInBurst()) {
+            return (double) overflow.structureBytes() * (filling ? 1 : TIMES_IN_A_BURST);
+        }
+        return limitAtRest(bag.use(), 1);
     }
 
     private static boolean isLeaving(Hashed structure) {

@@ -24,6 +24,7 @@ final class SpillingBag implements RankedBag, Tape.Part {
     private final Spiller spiller;
     private final BagKind kind;
     private final FileSet files;
+    private final Use use;
     private final Waste waste = new Waste();
     private final List<Reader> readers = new ArrayList<>();
     private final Reader counter;
@@ -45,7 +46,8 @@ final class SpillingBag implements RankedBag, Tape.Part {
         this.store = store;
         this.spiller = spiller;
         this.kind = kind;
-        this.files = new FileSet(store, spiller.owned());
+        this.files = new FileSet(store, spiller);
+        this.use = spiller.newUse(Use.STRUCTURE_SPAN_NANOS);
         this.top = newChanges(0);
         this.counter = cursor();
         spiller.add(this);
@@ -56,6 +58,7 @@ final class SpillingBag implements RankedBag, Tape.Part {
         top.add(key, diff);
         waste.changed(key);
         if (++calls >= CALLS_BETWEEN_LOOKS) {
+            use.add(calls, Use.MERGING_NANOS);
             calls = 0;
             spiller.relieve();
             releaseOldLayers();
@@ -94,6 +97,7 @@ final class SpillingBag implements RankedBag, Tape.Part {
         spiller.awaitChanges(this);
         top.transfer(tape);
         files.transfer(tape, kind);
+        use.transfer(tape);
         shape++;
     }
 
@@ -134,6 +138,11 @@ final class SpillingBag implements RankedBag, Tape.Part {
             files.closeRetired();
             readers.forEach(Reader::follow);
         }
+    }
+
+    /** What its latest changes gain by waiting. */
+    Use use() {
+        return use;
     }
 
     FileSet files() {

@@ -32,8 +32,8 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
     private int openSearches;
     private boolean moving;
 
-    /** The first step after a checkpoint counts as a fill too, but by then each index is where its use has put it. */
-    private boolean wasLoaded;
+    /** Its size when it began to move, if that was not for lack of room, and the move has not ended. */
+    private long idleBytes;
 
     /** False once it has shown that it is searched for each change. */
     private boolean gainsByLog = true;
@@ -77,8 +77,8 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
         }
         // It comes before each batch of changes, when nobody holds an entry.
         endLog();
+        rehashing.countChanges(count);
         if (moving) {
-            rehashing.countChanges(count);
             move(ROWS_MOVED_PER_ROW * count);
             bag.prefetch(keyHashes, count, false);
         }
@@ -143,11 +143,14 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
     @Override
     public void fillEnded() {
         long hashedPart = memory.bytes() - log.bytes();
-        if (!moving && !wasLoaded && hashedBytes() > 0 && !spiller.isBig(hashedPart)) {
+        if (!spiller.wasLoaded()) {
+            rehashing.use().forget();
+        }
+        if (!moving && !spiller.wasLoaded() && hashedBytes() > 0) {
             long bytes = hashedPart + bytesOfLogIfHashed();
-            if (spiller.isWorthAFile(bytes)) {
+            if (spiller.isBig(hashedPart) ? spiller.maySort(hashedPart) : spiller.isWorthAFile(bytes)) {
                 sortAllIntoFile();
-                rehashing.begin(!spiller.isBig(bytes));
+                rehashing.begin(bytes);
             }
         }
         endLog();
@@ -267,6 +270,7 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
 
     @Override
     public void startMoving() {
+        idleBytes = spiller.hasRoomFor(0) && !spiller.isFilling() ? hashedBytes() : 0;
         moving = true;
     }
 
@@ -285,10 +289,11 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
         return any;
     }
 
-    /** A key moves all at once, so one with a million rows would hold up a step. */
+    /** A key moves all at once, so one with a million rows would hold up a step. A fill ends by sorting them instead. */
     @Override
-    public double timesUsualLimit(boolean filling) {
-        return filling && !hashed.hasBigKeys() ? TIMES_IN_A_FILL : 1;
+    public double limitBytes() {
+        boolean mayGrow = spiller.isFilling() ? !spiller.wasLoaded() || !hashed.hasBigKeys() : spiller.isInBurst() && !hashed.hasBigKeys();
+        return mayGrow ? spiller.limitOfHashed() : spiller.limitAtRest(rehashing.use(), 1);
     }
 
     private void move(int rows) {
@@ -307,6 +312,10 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
 
     private void endMove() {
         hashed.release();
+        if (idleBytes > 0) {
+            rehashing.begin(idleBytes);
+            idleBytes = 0;
+        }
         if (spiller.isWorthAFile(bag.changedBytes() + bag.frozenBytes())) {
             bag.endMove();
         }
@@ -324,7 +333,6 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
     @Override
     public void transfer(Tape tape) {
         replayLog();
-        wasLoaded |= tape.isLoading();
         moving = tape.flag(moving);
         hashed.transfer(tape);
         bag.transfer(tape);

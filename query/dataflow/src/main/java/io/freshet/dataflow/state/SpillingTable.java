@@ -26,6 +26,7 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
     private final Spiller spiller;
     private final SpillingBag bag;
     private final KeySearch search;
+    private final Use use;
 
     /** For each slot, the blobs that it refers to, if any. */
     private final @Nullable Blobs[] blobsOfSlot;
@@ -49,6 +50,7 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
         this.spiller = spiller;
         this.bag = new SpillingBag(store, spiller, BagKind.HASHED);
         this.search = new KeySearch(bag);
+        this.use = spiller.newUse(Use.STRUCTURE_SPAN_NANOS);
         this.blobsOfSlot = new Blobs[words];
         spiller.add(this);
     }
@@ -56,6 +58,7 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
     @Override
     public void prefetch(long[] hashes, int count) {
         super.prefetch(hashes, count);
+        use.add(count, Use.SEARCH_NANOS + 2 * Use.CHANGE_NANOS);
         if (inBag > 0) {
             absent.clear();
             for (int i = 0; i < count; i++) {
@@ -147,8 +150,37 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
 
     /** An entry that has moved costs a search and two changes when it is next used, where an index's row costs nothing. */
     @Override
-    public double timesUsualLimit(boolean filling) {
-        return filling ? TIMES_IN_A_FILL : TIMES_USUAL_LIMIT;
+    public double limitBytes() {
+        return spiller.isFilling() || spiller.isInBurst() ? spiller.limitOfHashed() : spiller.limitAtRest(use, TIMES_USUAL_LIMIT);
+    }
+
+    @Override
+    public void fillEnded() {
+        if (spiller.wasLoaded()) {
+            return;
+        }
+        use.forget();
+        if (!moving && hashedBytes() > spiller.limitAtRest(use, TIMES_USUAL_LIMIT) && spiller.maySort(hashedBytes())) {
+            sortAllIntoFile();
+        }
+    }
+
+    /** This is quicker than moving the entries one by one, and leaves nothing to merge. */
+    private void sortAllIntoFile() {
+        beforeMoves.forEach(Runnable::run);
+        RowLog log = new RowLog(memory);
+        forEachEntry(entry -> {
+            beforeEachMove.forEach(listener -> listener.applyAsInt(entry));
+            int hash = takeRow(entry);
+            if (!log.add(hash, row.data(), 0, 0, row.length(), 1)) {
+                bag.add(KeySearch.encode(string, hash, row.data(), 0, row.length()), 1);
+            }
+        });
+        inBag += size();
+        clear();
+        moving = false;
+        bag.addAsFile(log);
+        log.clear();
     }
 
     private void move(int rows) {
@@ -180,6 +212,7 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
     public void transfer(Tape tape) {
         super.transfer(tape);
         bag.transfer(tape);
+        use.transfer(tape);
         inBag = tape.word(inBag);
         lastId = tape.number(lastId);
         tape.numbers(freeIds);
@@ -194,6 +227,14 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
     }
 
     private void moveEntry(int entry) {
+        int hash = takeRow(entry);
+        super.remove(entry);
+        inBag++;
+        bag.add(KeySearch.encode(string, hash, row.data(), 0, row.length()), 1);
+    }
+
+    /** Puts an entry that is leaving into {@link #row}, frees its blobs, and returns its key's hash. */
+    private int takeRow(int entry) {
         appendKey(entry, row.clear());
         int hash = (int) Hashing.hash(row.data(), 0, row.length());
         row.addWord(storedId(entry));
@@ -209,9 +250,7 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
                 blobs.remove((int) word);
             }
         }
-        super.remove(entry);
-        inBag++;
-        bag.add(KeySearch.encode(string, hash, row.data(), 0, row.length()), 1);
+        return hash;
     }
 
     private int takeBack(LayerCursor found, int keyLength, int hash) {

@@ -106,7 +106,7 @@ public final class Tally implements Spiller.Hashed, Tape.Part {
 
     /** It is empty again when its step ends. */
     @Override
-    public double timesUsualLimit(boolean filling) {
+    public double limitBytes() {
         return Double.POSITIVE_INFINITY;
     }
 

@@ -6,6 +6,7 @@ import io.freshet.core.Hashing;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowReader;
 import io.freshet.dataflow.state.RowIndex.KeyChange;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
@@ -76,7 +77,9 @@ class PagedIndexTest {
 
     @Test
     void oneThatIsJustTooBigLeavesNoRowsOnTheHeap() {
-        StateStore store = filled(disk.overflow(700_000, 1 << 30));
+        StateStore store = StateStore.spillingTo(disk.overflow(700_000, 1 << 30));
+        store.stepEnded();
+        fill(store);
         assertThat(store.diskBytes()).isZero();
 
         for (int pass = 0; pass < 1000; pass++) {
@@ -87,14 +90,62 @@ class PagedIndexTest {
         model.forEach((key, rows) -> assertThat(rowsOf(key)).isEqualTo(rows));
     }
 
+    @Test
+    void aFillSortsABigOneStraightIntoAFile() {
+        StateStore store = filled(disk.overflow(700_000, 1 << 30));
+
+        assertThat(disk.filesMade()).isOne();
+        assertThat(store.bytes()).isLessThan(FILLED_KEYS * 20);
+        model.forEach((key, rows) -> assertThat(rowsOf(key)).isEqualTo(rows));
+    }
+
+    @Test
+    void itIsOnTheHeapOnlyWhileItsUsePaysForThat() {
+        disk.setTick(Duration.ofMillis(100));
+        StateStore store = filled(disk.overflow(2 << 20, 1 << 30));
+        Random random = new Random(1);
+        for (int round = 0; round < 6; round++) {
+            boolean isBusy = round % 2 == 1;
+            int filesBefore = disk.filesMade();
+            for (int pass = 0; pass < 4000; pass++) {
+                int searches = isBusy ? 100 : 2;
+                index.prefetch(new long[searches], searches);
+                add(random.nextInt(FILLED_KEYS), "v", random.nextBoolean() ? 1 : -1);
+                store.relieveBetweenPasses();
+            }
+            assertThat(disk.filesOpen() == 0).isEqualTo(isBusy);
+            assertThat(store.bytes() > 700_000).isEqualTo(isBusy);
+            assertThat(disk.filesMade() - filesBefore).isLessThan(5);
+            model.forEach((key, rows) -> assertThat(rowsOf(key)).isEqualTo(rows));
+        }
+    }
+
+    @Test
+    void aFilesPagesAreCopiedOnlyWhileTheyAreReadOften() {
+        disk.setTick(Duration.ofMillis(100));
+        StateStore store = filled(disk.overflow(700_000, 1 << 30));
+        Random random = new Random(1);
+        for (int searches : new int[] {1, 100, 0}) {
+            for (int pass = 0; pass < 2000; pass++) {
+                random.ints(pass % 4 == 0 ? searches : 0, 0, FILLED_KEYS).forEach(key -> assertThat(rowsOf(key)).isEqualTo(model.get(key)));
+                store.relieveBetweenPasses();
+            }
+            assertThat(store.cachedBytes() > 0).isEqualTo(searches == 100);
+        }
+    }
+
     private StateStore filled(Overflow overflow) {
         StateStore store = StateStore.spillingTo(overflow);
+        fill(store);
+        store.stepEnded();
+        return store;
+    }
+
+    private void fill(StateStore store) {
         index = store.index(1);
         for (int key = 0; key < FILLED_KEYS; key++) {
             add(key, "v".repeat(key % 1000 == 0 ? 2000 : 1), key % 100 == 1 ? 1000 : 1);
         }
-        store.stepEnded();
-        return store;
     }
 
     private void changeAndEmpty(Random random) {

@@ -4,6 +4,7 @@ import io.freshet.core.storage.ScratchFile;
 import io.freshet.core.storage.ScratchFiles;
 import io.freshet.sim.SimScratchFile;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -17,9 +18,17 @@ public final class TestOverflow implements ScratchFiles {
     private final Deque<Runnable> waiting = new ArrayDeque<>();
     private final Random random;
     private long room;
+    private long nanos;
+    private long tickNanos;
 
     public TestOverflow(long seed) {
         this.random = new Random(seed);
+        this.tickNanos = seed % 2 == 0 ? 100_000_000 : 0;
+    }
+
+    /** How far its clock moves whenever it is read. The further, the less busy all state seems. */
+    public void setTick(Duration tick) {
+        tickNanos = tick.toNanos();
     }
 
     /** One whose room is each of these at one time or another. */
@@ -28,6 +37,7 @@ public final class TestOverflow implements ScratchFiles {
         return new Overflow(
                 this,
                 waiting::add,
+                () -> nanos += tickNanos,
                 () -> {
                     if (!waiting.isEmpty() && random.nextInt(4) == 0) {
                         (random.nextBoolean() ? waiting.removeFirst() : waiting.removeLast()).run();

@@ -32,6 +32,7 @@ final class QueryMemory {
         Overflow overflow = new Overflow(
                 env.disk(),
                 work -> env.pool().execute(Pool.Priority.SPARE, work),
+                env::nanoTime,
                 () -> Math.clamp(
                         heldBytes + (Claim.SHARED_BYTES / 4 * 3 - Claim.takenBytes()) / 2,
                         LEAST_ROOM_BYTES,

@@ -20,6 +20,7 @@ final class Cramped implements ScratchFiles {
                         work.run();
                     }
                 },
+                () -> 0,
                 () -> random.nextInt(3) == 0 ? 0 : Long.MAX_VALUE,
                 Long.MAX_VALUE,
                 Long.MAX_VALUE);
