@@ -157,6 +157,8 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [JVM options for 34 nodes on one machine](collectors-and-compilers.md)
 - [Lumen in 20 GB](memory-plan.md)
 - [Where the memory goes](where-the-memory-goes.md)
+- [Tables in files, except on a primary](tables-in-files.md)
+- [A worker's memory goes where it saves a core for each gigabyte](memory-by-use.md)
 - [Starting 25 JVMs on two cores](launcher.md)
 
 ## Many machines and their failures
