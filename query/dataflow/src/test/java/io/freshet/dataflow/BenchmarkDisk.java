@@ -25,7 +25,8 @@ final class BenchmarkDisk implements ScratchFiles {
             return Limits.NONE;
         }
         long structureBytes = Long.getLong("structure", 8) << 20;
-        Overflow overflow = new Overflow(this, this::execute, System::nanoTime, () -> room << 20, structureBytes, Long.MAX_VALUE);
+        Overflow overflow =
+                new Overflow(this, this::execute, System::nanoTime, () -> room << 20, structureBytes, Long.MAX_VALUE);
         return new Limits(Long.MAX_VALUE, _ -> {}, Long.MAX_VALUE, overflow);
     }
 

@@ -107,7 +107,8 @@ final class FileSet {
         int count = tape.number(files.size());
         for (int i = 0; i < count; i++) {
             if (tape.isLoading()) {
-                files.add(new CachedFile(SortedFile.load(tape, kind, owned), memory, spiller.newUse(Use.PAGE_SPAN_NANOS)));
+                files.add(new CachedFile(
+                        SortedFile.load(tape, kind, owned), memory, spiller.newUse(Use.PAGE_SPAN_NANOS)));
             } else {
                 files.get(i).file().save(tape);
             }

@@ -26,7 +26,12 @@ public record Overflow(
         long diskBytes,
         String setting) {
     public Overflow(
-            ScratchFiles scratch, Executor background, LongSupplier nanoTime, LongSupplier roomBytes, long structureBytes, long diskBytes) {
+            ScratchFiles scratch,
+            Executor background,
+            LongSupplier nanoTime,
+            LongSupplier roomBytes,
+            long structureBytes,
+            long diskBytes) {
         this(scratch, background, nanoTime, roomBytes, structureBytes, diskBytes, "worker.range_disk_bytes");
     }
 

@@ -292,7 +292,9 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
     /** A key moves all at once, so one with a million rows would hold up a step. A fill ends by sorting them instead. */
     @Override
     public double limitBytes() {
-        boolean mayGrow = spiller.isFilling() ? !spiller.wasLoaded() || !hashed.hasBigKeys() : spiller.isInBurst() && !hashed.hasBigKeys();
+        boolean mayGrow = spiller.isFilling()
+                ? !spiller.wasLoaded() || !hashed.hasBigKeys()
+                : spiller.isInBurst() && !hashed.hasBigKeys();
         return mayGrow ? spiller.limitOfHashed() : spiller.limitAtRest(rehashing.use(), 1);
     }
 

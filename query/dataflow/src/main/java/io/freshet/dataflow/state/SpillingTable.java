@@ -151,7 +151,9 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
     /** An entry that has moved costs a search and two changes when it is next used, where an index's row costs nothing. */
     @Override
     public double limitBytes() {
-        return spiller.isFilling() || spiller.isInBurst() ? spiller.limitOfHashed() : spiller.limitAtRest(use, TIMES_USUAL_LIMIT);
+        return spiller.isFilling() || spiller.isInBurst()
+                ? spiller.limitOfHashed()
+                : spiller.limitAtRest(use, TIMES_USUAL_LIMIT);
     }
 
     @Override
@@ -170,7 +172,7 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
         beforeMoves.forEach(Runnable::run);
         RowLog log = new RowLog(memory);
         forEachEntry(entry -> {
-            beforeEachMove.forEach(listener -> listener.applyAsInt(entry));
+            var _ = tellOfMove(entry);
             int hash = takeRow(entry);
             if (!log.add(hash, row.data(), 0, 0, row.length(), 1)) {
                 bag.add(KeySearch.encode(string, hash, row.data(), 0, row.length()), 1);
@@ -188,9 +190,7 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
         do {
             for (int left = rows; left > 0 && !isEmpty(); left--) {
                 int entry = any();
-                for (int i = 0; i < beforeEachMove.size(); i++) {
-                    left -= beforeEachMove.get(i).applyAsInt(entry);
-                }
+                left -= tellOfMove(entry);
                 moveEntry(entry);
             }
         } while (!isEmpty() && spiller.isUrgent());
@@ -224,6 +224,15 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
                     SqlState.PROGRAM_LIMIT_EXCEEDED, "one operator has over 2 billion groups in one key range");
         }
         return ++lastId;
+    }
+
+    /** Returns how many rows the listeners have moved on the entry's account. */
+    private int tellOfMove(int entry) {
+        int rows = 0;
+        for (int i = 0; i < beforeEachMove.size(); i++) {
+            rows += beforeEachMove.get(i).applyAsInt(entry);
+        }
+        return rows;
     }
 
     private void moveEntry(int entry) {

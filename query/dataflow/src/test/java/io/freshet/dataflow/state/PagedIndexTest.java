@@ -127,7 +127,8 @@ class PagedIndexTest {
         Random random = new Random(1);
         for (int searches : new int[] {1, 100, 0}) {
             for (int pass = 0; pass < 2000; pass++) {
-                random.ints(pass % 4 == 0 ? searches : 0, 0, FILLED_KEYS).forEach(key -> assertThat(rowsOf(key)).isEqualTo(model.get(key)));
+                random.ints(pass % 4 == 0 ? searches : 0, 0, FILLED_KEYS)
+                        .forEach(key -> assertThat(rowsOf(key)).isEqualTo(model.get(key)));
                 store.relieveBetweenPasses();
             }
             assertThat(store.cachedBytes() > 0).isEqualTo(searches == 100);

@@ -52,7 +52,8 @@ class SpillingTableTest {
         table.makeRoom();
         int entry = table.findOrAdd(bytes, 0, bytes.length, (int) Hashing.hash(bytes));
         int blob = (int) table.word(entry, BLOB);
-        Entry found = new Entry(table.word(entry, SUM), table.id(entry), blob == StateStore.NONE ? 0 : blobs.length(blob));
+        Entry found =
+                new Entry(table.word(entry, SUM), table.id(entry), blob == StateStore.NONE ? 0 : blobs.length(blob));
         assertThat(found).isEqualTo(model.getOrDefault(key, new Entry(0, found.id, 0)));
         if (blob != StateStore.NONE) {
             blobs.remove(blob);
