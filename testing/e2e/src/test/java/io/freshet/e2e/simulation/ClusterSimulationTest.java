@@ -65,6 +65,18 @@ class ClusterSimulationTest {
         runAll(LongStream.range(first, first + count));
     }
 
+    @Test
+    void keepsThePromisesWhileTablesMoveToFilesAndBack() {
+        long first = Long.getLong("simulation.first", 1);
+        runAll(LongStream.range(first, first + Long.getLong("simulation.seeds", 40)), seed -> {
+            Scenario scenario = new Scenario(seed, 1, config -> config.withSetting("storage.memory_bytes", 1 << 30)
+                    .withSetting("storage.buffer_bytes", 200)
+                    .withSetting("storage.gather_ms", 0));
+            scenario.strike(FAULTS);
+            scenario.check();
+        });
+    }
+
     /** Each found a bug once. What a seed does changes with the code, so journal/ says what they found. */
     @Test
     void keepsThePromisesOnSeedsThatOnceFailed() {
