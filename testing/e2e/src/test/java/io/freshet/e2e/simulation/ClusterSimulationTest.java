@@ -69,9 +69,12 @@ class ClusterSimulationTest {
     void keepsThePromisesWhileTablesMoveToFilesAndBack() {
         long first = Long.getLong("simulation.first", 1);
         runAll(LongStream.range(first, first + Long.getLong("simulation.seeds", 40)), seed -> {
-            Scenario scenario = new Scenario(seed, 1, config -> config.withSetting("storage.memory_bytes", 1 << 30)
-                    .withSetting("storage.buffer_bytes", 200)
-                    .withSetting("storage.gather_ms", 0));
+            Scenario scenario = new Scenario(
+                    seed,
+                    1,
+                    config -> config.withSetting("storage.memory_bytes", 1 << 30)
+                            .withSetting("storage.buffer_bytes", 200)
+                            .withSetting("storage.gather_ms", 0));
             scenario.strike(FAULTS);
             scenario.check();
         });
