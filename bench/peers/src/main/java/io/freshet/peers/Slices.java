@@ -66,7 +66,8 @@ final class Slices implements ScratchFiles {
             return Limits.NONE;
         }
         long structure = (Long.getLong("structure", 8) << 20) / Math.ceilDiv(COUNT, 8);
-        Overflow overflow = new Overflow(this, WRITERS, System::nanoTime, () -> (room << 20) / COUNT, structure, Long.MAX_VALUE);
+        Overflow overflow =
+                new Overflow(this, WRITERS, System::nanoTime, () -> (room << 20) / COUNT, structure, Long.MAX_VALUE);
         return new Limits(Long.MAX_VALUE, _ -> {}, Long.MAX_VALUE, overflow);
     }
 
