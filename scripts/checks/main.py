@@ -30,6 +30,7 @@ MOST_CHANGED_SCRIPTS = 6
 SHARE_CLASSES = [ROOT / "freshet", "up", "--workers", "10", "--help"]
 # Many of these scripts have limits on the clock, so they run last, with the machine to themselves. They may have to fetch programs.
 SLICE = Job("fixed-bugs", WHOLE_POOL, 0, ["testing/bugs/run", "--slice"], isolated=False)
+CHART = Job("chart", CLUSTER, 420, ["testing/kubernetes/run"], isolated=False)
 SELF_TEST = Job("runner", MODULE, 20, [sys.executable, "-B", "scripts/checks/self_test.py"])
 
 
@@ -184,8 +185,12 @@ def check(asked: argparse.Namespace, report: Report) -> None:
         planned += other_jobs(with_bugs, seconds)
         if with_bugs:
             afterwards.append(SLICE)
+            if can_own_network():
+                planned.append(CHART)
+            else:
+                report.left_out.append("for lack of root, the trial of the Helm chart: testing/kubernetes/run")
         else:
-            report.left_out.append("as asked, the bug scripts: testing/bugs/run --check, and --slice")
+            report.left_out.append("as asked, the bug scripts: testing/bugs/run --check, and --slice; and the Helm chart")
     print(f"Running {len(classes)} classes in {len(planned)} jobs on {CORES} cores.")
     for job, ending in itertools.chain(jobs.run(planned), jobs.run(afterwards)):
         report.add(job, ending, whole_log=len(planned) == 1)
