@@ -1,5 +1,7 @@
 package io.freshet.cli.backup;
 
+import java.io.Console;
+import java.util.Optional;
 import java.io.FilterInputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
@@ -23,7 +25,7 @@ final class Meter {
 
     private final PrintWriter out;
     private final boolean isTerminal =
-            System.console() != null && System.console().isTerminal();
+            Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
     private final Set<String> read = new HashSet<>();
     private @Nullable ProgressBar bar;
 

@@ -80,7 +80,7 @@ final class Upload extends OutputStream {
         try {
             if (parts == MOST_PARTS) {
                 throw new IOException(
-                        bucket.urlOf(key) + " would have over " + ((long) MOST_PARTS * PART_BYTES >> 30) + " GiB");
+                        bucket.urlOf(key) + " would have over " + (((long) MOST_PARTS * PART_BYTES) >> 30) + " GiB");
             }
             if (id == null) {
                 id = bucket.call(

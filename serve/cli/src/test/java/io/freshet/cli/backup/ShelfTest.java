@@ -3,6 +3,7 @@ package io.freshet.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.NavigableMap;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.backup.BackupFolder.Manifest;
 import io.freshet.cli.bucket.Bucket;
@@ -227,7 +228,7 @@ class ShelfTest {
     }
 
     /** Changes a bit of an object, cuts it short, deletes it, or puts another backup's rows in the place of its own. */
-    private static void damage(BucketBackup backup, TreeMap<String, Content> others, Random random) throws IOException {
+    private static void damage(BucketBackup backup, NavigableMap<String, Content> others, Random random) throws IOException {
         List<String> objects =
                 bucket.list(backup.prefix()).keySet().stream().sorted().toList();
         String object = objects.get(random.nextInt(objects.size()));
