@@ -72,7 +72,7 @@ final class Audience implements Watcher {
     /** Adds a subscriber, whose first update is the answer to this query. */
     void join(Subscriber subscriber, Start start, Supplier<Query> query, Moment moment) {
         Topic topic = topics.computeIfAbsent(start.filter, this::openTopic);
-        topic.subscribers().add(subscriber);
+        topic.add(subscriber);
         subscriber.setTopic(topic);
         SharedAnswer known = firstUpdates.get(start);
         if (known == null || !known.isNamedAs(moment) || !known.alsoTo(subscriber)) {
@@ -179,7 +179,7 @@ final class Audience implements Watcher {
     /** Passes the step to the slow lane, with the topics that have overspent in it. */
     private void slowDown(Moment moment) {
         List<Topic> slowed = List.of();
-        if (!changed.isEmpty()) {
+        if (isAnySlowed()) {
             slowed = changed.stream()
                     .filter(topic -> topic.isSlowed() && !topic.isDeserted())
                     .toList();
@@ -192,6 +192,15 @@ final class Audience implements Watcher {
         }
         slowLane.onStep(slowed, pieces, moment);
         pieces.clear();
+    }
+
+    private boolean isAnySlowed() {
+        for (int i = 0; i < changed.size(); i++) {
+            if (changed.get(i).isSlowed()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     @Override

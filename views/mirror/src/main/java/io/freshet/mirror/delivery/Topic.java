@@ -13,6 +13,7 @@ import io.freshet.mirror.contents.Query;
 import io.freshet.runtime.Env;
 import io.freshet.store.rows.Batches;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,6 +29,10 @@ final class Topic {
 
     private final Filter filter;
     private final Set<Subscriber> subscribers = new LinkedHashSet<>(2);
+
+    /** The same, for sending while they may leave; null after a change. */
+    private Subscriber @Nullable [] listed;
+
     /** Each batch has been filtered, or else is shared with other topics. */
     private @Nullable List<RowBatch> changes;
 
@@ -54,7 +59,12 @@ final class Topic {
     }
 
     Set<Subscriber> subscribers() {
-        return subscribers;
+        return Collections.unmodifiableSet(subscribers);
+    }
+
+    void add(Subscriber subscriber) {
+        subscribers.add(subscriber);
+        listed = null;
     }
 
     /** Whether its filter has overspent. It then has none of the present step, and belongs in the {@link SlowLane}. */
@@ -69,6 +79,7 @@ final class Topic {
 
     /** Returns whether that was its last subscriber. */
     boolean remove(Subscriber subscriber) {
+        listed = null;
         isDeserted = subscribers.remove(subscriber) && subscribers.isEmpty();
         return isDeserted;
     }
@@ -165,7 +176,10 @@ final class Topic {
     }
 
     private void send(Mailbox.Entry entry, Moment moment, long nowNanos) {
-        for (Subscriber subscriber : subscribers.toArray(Subscriber[]::new)) {
+        if (listed == null) {
+            listed = subscribers.toArray(Subscriber[]::new);
+        }
+        for (Subscriber subscriber : listed) {
             subscriber.send(entry, moment, nowNanos);
         }
     }
