@@ -23,6 +23,7 @@
     <module>query/expr</module>
     <module>query/plan</module>
     <module>query/sql</module>
+    <module>query/catalogs</module>
     <module>query/dataflow</module>
     <module>connect/source</module>
     <module>connect/api</module>

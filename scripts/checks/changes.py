@@ -32,6 +32,7 @@ ABOUT = {
     "connect/sinks/": ["e2e.sinks.*", "e2e.simulation.SinksSimulationTest"],
     "connect/source/": ["e2e.simulation.*"],
     "query/": ["e2e.differential.*"],
+    "query/catalogs/": ["e2e.client.*"],
     "serve/cli/": ["e2e.commands.*"],
     "serve/gateway/": ["e2e.client.*", "e2e.simulation.SessionsSimulationTest"],
     "serve/gateway/src/main/resources/io/freshet/gateway/console/": ["e2e.watch.Console*"],

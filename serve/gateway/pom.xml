@@ -29,7 +29,7 @@
     </dependency>
     <dependency>
       <groupId>io.freshet</groupId>
-      <artifactId>freshet-sql</artifactId>
+      <artifactId>freshet-catalogs</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -80,6 +80,33 @@ public final class Rights {
                 || Privilege.ON_RELATIONS.stream().anyMatch(privilege -> allows(role, privilege, relation));
     }
 
+    /** The materialized views that the role may select from. */
+    public List<ViewDef> viewsOf(long role) {
+        return catalog.views().stream()
+                .filter(view -> allows(role, Privilege.SELECT, view.relation()))
+                .toList();
+    }
+
+    /** The tables on which the role has any privilege. */
+    public List<TableDef> tablesOf(long role) {
+        return catalog.tables().stream()
+                .filter(table -> mayUse(role, catalog.relationOf(table.id())))
+                .toList();
+    }
+
+    /** The sources behind the role's views and tables. */
+    public List<String> sourcesOf(long role) {
+        if (catalog.roles().isSuperuser(role)) {
+            return List.copyOf(catalog.sources());
+        }
+        List<ViewDef> views = viewsOf(role);
+        List<TableDef> tables = tablesOf(role);
+        return catalog.sources().stream()
+                .filter(source -> views.stream().anyMatch(view -> view.sources().contains(source))
+                        || tables.stream().anyMatch(table -> table.source().equals(source)))
+                .toList();
+    }
+
     /** A materialized view never stops reading its inputs, so it is shown only while its owner may read them. */
     public boolean mayRead(long role, long relation) {
         return catalog.roles().isSuperuser(role)

@@ -7,10 +7,8 @@ import io.freshet.gateway.settings.Settings;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.NameSearch;
 import io.freshet.plan.Plan;
-import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.access.Need;
-import io.freshet.plan.access.Privilege;
 import io.freshet.plan.access.RoleDef;
 import io.freshet.plan.access.Roles;
 import java.util.List;
@@ -131,29 +129,12 @@ public record User(
 
     /** The views that the user may read. Others don't appear in the catalog for it. */
     public List<ViewDef> views(Catalog catalog) {
-        return catalog.views().stream()
-                .filter(view -> catalog.rights().allows(roleIn(catalog), Privilege.SELECT, view.relation()))
-                .toList();
-    }
-
-    /** The tables on which the user has any privilege. */
-    public List<TableDef> tables(Catalog catalog) {
-        return catalog.tables().stream()
-                .filter(table -> mayUse(catalog, table.id()))
-                .toList();
+        return catalog.rights().viewsOf(roleIn(catalog));
     }
 
     /** The sources behind the user's views and tables. */
     public List<String> sources(Catalog catalog) {
-        if (isSuperuser(catalog)) {
-            return List.copyOf(catalog.sources());
-        }
-        List<ViewDef> views = views(catalog);
-        List<TableDef> tables = tables(catalog);
-        return catalog.sources().stream()
-                .filter(source -> views.stream().anyMatch(view -> view.sources().contains(source))
-                        || tables.stream().anyMatch(table -> table.source().equals(source)))
-                .toList();
+        return catalog.rights().sourcesOf(roleIn(catalog));
     }
 
     /** A reason for a stall, as the user may see it. */

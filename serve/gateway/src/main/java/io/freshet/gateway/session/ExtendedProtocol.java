@@ -1,5 +1,6 @@
 package io.freshet.gateway.session;
 
+import io.freshet.catalogs.EnumNamesakes;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
@@ -9,7 +10,6 @@ import io.freshet.expr.value.ValueType;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
-import io.freshet.gateway.catalog.EnumNamesakes;
 import io.freshet.gateway.rows.RowCursor;
 import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.statement.Shape;
@@ -208,7 +208,7 @@ final class ExtendedProtocol {
         }
         Backend.rowDescription(
                 session.output.buffer(),
-                EnumNamesakes.told(columns, session.cluster),
+                EnumNamesakes.told(columns, session.cluster.catalog()),
                 statement.shape().origins(),
                 formats);
         return Futures.done();

@@ -1,10 +1,10 @@
 package io.freshet.gateway.session;
 
+import io.freshet.catalogs.EnumNamesakes;
+import io.freshet.catalogs.Sheet;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.activity.Activity;
 import io.freshet.gateway.activity.SessionDirectory;
-import io.freshet.gateway.catalog.EnumNamesakes;
-import io.freshet.gateway.catalog.Sheet;
 import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.system.Caller;
 import io.freshet.gateway.wire.Formats;
@@ -36,7 +36,8 @@ record OwnObjects(Session session, Activity activity) implements Caller.Own {
                                 Optional.ofNullable(prepared.shape().columns())
                                         .map(columns -> Lists.map(
                                                 columns,
-                                                column -> EnumNamesakes.oidOf(column.type(), session.cluster)))));
+                                                column -> EnumNamesakes.oidOf(
+                                                        column.type(), session.cluster.catalog())))));
     }
 
     @Override

@@ -1,7 +1,7 @@
 package io.freshet.gateway.session;
 
+import io.freshet.catalogs.EnumNamesakes;
 import io.freshet.expr.SqlType;
-import io.freshet.gateway.catalog.EnumNamesakes;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.statement.Shape;
@@ -43,7 +43,7 @@ record PreparedStatement(
         return IntStream.range(0, types.size())
                 .mapToObj(i -> i < declaredOids.size() && Shape.isEnum(declared.get(i))
                         ? declaredOids.get(i)
-                        : EnumNamesakes.oidOf(types.get(i), cluster))
+                        : EnumNamesakes.oidOf(types.get(i), cluster.catalog()))
                 .toList();
     }
 

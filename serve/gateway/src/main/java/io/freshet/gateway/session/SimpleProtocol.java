@@ -1,5 +1,6 @@
 package io.freshet.gateway.session;
 
+import io.freshet.catalogs.EnumNamesakes;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
@@ -8,7 +9,6 @@ import io.freshet.expr.value.ValueType;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
-import io.freshet.gateway.catalog.EnumNamesakes;
 import io.freshet.gateway.limit.Claim;
 import io.freshet.gateway.rows.RowCursor;
 import io.freshet.gateway.statement.CachedStatement;
@@ -158,7 +158,7 @@ final class SimpleProtocol {
                     }
                     Backend.rowDescription(
                             session.output.buffer(),
-                            EnumNamesakes.told(rows.columns(), session.cluster),
+                            EnumNamesakes.told(rows.columns(), session.cluster.catalog()),
                             rows.origins(),
                             rows.formats());
                     return Futures.andFinally(

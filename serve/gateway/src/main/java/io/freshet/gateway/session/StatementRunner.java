@@ -1,12 +1,12 @@
 package io.freshet.gateway.session;
 
+import io.freshet.catalogs.EnumNamesakes;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
-import io.freshet.gateway.catalog.EnumNamesakes;
 import io.freshet.gateway.rows.RowCursor;
 import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.statement.Planned;
@@ -227,7 +227,7 @@ final class StatementRunner {
     /** Sends up to {@code limit} rows, and then says whether the statement is complete or suspended. */
     CompletableFuture<Done> send(Job job, Result.Rows rows, Formats formats, long limit, boolean last) {
         // A binary array repeats its elements' OID.
-        List<ColumnDef> told = EnumNamesakes.told(rows.columns(), session.cluster);
+        List<ColumnDef> told = EnumNamesakes.told(rows.columns(), session.cluster.catalog());
         RowEncoder encoder = RowEncoder.dataRows(ColumnDef.inZone(session.settings.zone(), told), formats);
         RowCursor cursor = rows.cursor();
         long[] sent = {0};

@@ -1,5 +1,8 @@
 package io.freshet.gateway.system;
 
+import io.freshet.catalogs.Image;
+import io.freshet.catalogs.Oids;
+import io.freshet.catalogs.Sheet;
 import io.freshet.core.row.RowBatch;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
@@ -11,9 +14,6 @@ import io.freshet.gateway.activity.AdvisoryLocks;
 import io.freshet.gateway.activity.SessionDirectory;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
-import io.freshet.gateway.catalog.Image;
-import io.freshet.gateway.catalog.Oids;
-import io.freshet.gateway.catalog.Sheet;
 import io.freshet.plan.Catalog;
 import java.util.List;
 import java.util.Optional;

@@ -1,10 +1,10 @@
 package io.freshet.gateway.system;
 
+import io.freshet.catalogs.Sheet;
 import io.freshet.core.SqlException;
 import io.freshet.gateway.activity.Activity;
 import io.freshet.gateway.activity.SessionDirectory;
 import io.freshet.gateway.auth.User;
-import io.freshet.gateway.catalog.Sheet;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.gateway.transaction.Transaction;

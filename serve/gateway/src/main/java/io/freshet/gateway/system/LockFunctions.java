@@ -1,5 +1,6 @@
 package io.freshet.gateway.system;
 
+import io.freshet.catalogs.Sheet;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -10,7 +11,6 @@ import io.freshet.gateway.activity.Deadlocks;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
-import io.freshet.gateway.catalog.Sheet;
 import io.freshet.gateway.settings.Setting;
 import io.freshet.runtime.Env;
 import java.time.Duration;

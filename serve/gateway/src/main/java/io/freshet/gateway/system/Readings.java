@@ -1,8 +1,8 @@
 package io.freshet.gateway.system;
 
+import io.freshet.catalogs.Image;
+import io.freshet.catalogs.Search;
 import io.freshet.gateway.async.Job;
-import io.freshet.gateway.catalog.Image;
-import io.freshet.gateway.catalog.Search;
 import io.freshet.plan.Catalog;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

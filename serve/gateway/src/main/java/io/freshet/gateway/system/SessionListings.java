@@ -1,5 +1,6 @@
 package io.freshet.gateway.system;
 
+import io.freshet.catalogs.Sheet;
 import io.freshet.core.SqlException;
 import io.freshet.core.row.RowBatch;
 import io.freshet.expr.SqlType;
@@ -9,7 +10,6 @@ import io.freshet.expr.value.SessionZones;
 import io.freshet.expr.value.TimeZones;
 import io.freshet.expr.value.Times;
 import io.freshet.gateway.async.Job;
-import io.freshet.gateway.catalog.Sheet;
 import io.freshet.gateway.settings.Setting;
 import io.freshet.gateway.settings.Settings;
 import java.time.Instant;

@@ -1,15 +1,15 @@
 package io.freshet.gateway.system;
 
+import io.freshet.catalogs.CatalogFunctions;
+import io.freshet.catalogs.Image;
+import io.freshet.catalogs.Listings;
+import io.freshet.catalogs.Oids;
+import io.freshet.catalogs.SystemTables;
 import io.freshet.core.row.RowBatch;
 import io.freshet.expr.CatalogTypes;
 import io.freshet.expr.PostgresCatalog;
 import io.freshet.expr.SqlType;
 import io.freshet.gateway.async.Job;
-import io.freshet.gateway.catalog.CatalogFunctions;
-import io.freshet.gateway.catalog.Image;
-import io.freshet.gateway.catalog.Listings;
-import io.freshet.gateway.catalog.Oids;
-import io.freshet.gateway.catalog.SystemTables;
 import io.freshet.gateway.query.SystemRows;
 import io.freshet.gateway.rows.RowSource;
 import io.freshet.plan.Catalog;

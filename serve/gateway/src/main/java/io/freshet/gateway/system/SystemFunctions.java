@@ -6,6 +6,8 @@ import static io.freshet.expr.SqlType.INT4;
 import static io.freshet.expr.SqlType.NAME;
 import static io.freshet.expr.SqlType.TEXT;
 
+import io.freshet.catalogs.CatalogFunctions;
+import io.freshet.catalogs.Sheet;
 import io.freshet.core.Check;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -16,8 +18,6 @@ import io.freshet.expr.eval.Evaluator;
 import io.freshet.expr.function.HostedCalls;
 import io.freshet.expr.value.Times;
 import io.freshet.gateway.async.Job;
-import io.freshet.gateway.catalog.CatalogFunctions;
-import io.freshet.gateway.catalog.Sheet;
 import io.freshet.gateway.settings.Setting;
 import io.freshet.sql.bound.SessionCall;
 import io.freshet.sql.bound.SystemObjects.SessionFunction;

@@ -1,12 +1,12 @@
 package io.freshet.gateway.system;
 
+import io.freshet.catalogs.Sheet;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
-import io.freshet.gateway.catalog.Sheet;
 import io.freshet.gateway.rows.RowSource;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;

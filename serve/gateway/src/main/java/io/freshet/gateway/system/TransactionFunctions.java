@@ -1,12 +1,12 @@
 package io.freshet.gateway.system;
 
+import io.freshet.catalogs.Sheet;
 import io.freshet.consensus.write.Fate;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
-import io.freshet.gateway.catalog.Sheet;
 import io.freshet.gateway.transaction.TransactionFates;
 import java.util.List;
 
