@@ -8,8 +8,6 @@ import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,12 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PlainSocket {
     private static final int MOST_SPARE_BYTES = 8 << 10;
-    private static final FastThreadLocal<Deque<ByteBuf>> SPARE = new FastThreadLocal<>() {
-        @Override
-        protected Deque<ByteBuf> initialValue() {
-            return new ArrayDeque<>();
-        }
-    };
+    private static final FastThreadLocal<@Nullable ByteBuf> SPARE = new FastThreadLocal<>();
 
     private final Socket socket;
     private final ChannelOutboundBuffer queue;
@@ -46,7 +39,7 @@ final class PlainSocket {
 
     /** An empty buffer, if this thread has one to spare. */
     static @Nullable ByteBuf takeSpare() {
-        return SPARE.get().pollLast();
+        return SPARE.getAndSet(null);
     }
 
     /** Sends as much as the socket takes now, unless earlier bytes are waiting. If that was all, it keeps the buffer and says so. */
@@ -63,11 +56,9 @@ final class PlainSocket {
         if (bytes.isReadable()) {
             return false;
         }
-        Deque<ByteBuf> spare = SPARE.get();
-        if (bytes.capacity() > MOST_SPARE_BYTES || spare.size() >= Flushes.MOST) {
-            bytes.release();
-        } else {
-            spare.addLast(bytes.clear());
+        ByteBuf unwanted = bytes.capacity() > MOST_SPARE_BYTES ? bytes : SPARE.getAndSet(bytes.clear());
+        if (unwanted != null) {
+            unwanted.release();
         }
         return true;
     }

@@ -13,7 +13,6 @@ import io.freshet.gateway.async.Signal;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.limit.SharedClaim;
-import io.freshet.gateway.net.Flushes;
 import io.freshet.mirror.Mirror;
 import io.freshet.mirror.Subscription;
 import io.freshet.mirror.Update;
@@ -60,7 +59,6 @@ public final class Feed implements AutoCloseable {
     private final @Nullable Projection projection;
     private final Terms terms;
     private final Consumer<Lag> onLag;
-    private final Flushes flushes;
     private final Consumer<Feed> onReady;
     private final Consumer<Feed> onClose;
     private final Subscription subscription;
@@ -120,7 +118,6 @@ public final class Feed implements AutoCloseable {
             FeedRequest request,
             Function<Runnable, Subscription> subscribe,
             Consumer<Lag> onLag,
-            Flushes flushes,
             Consumer<Feed> onReady,
             Consumer<Feed> onClose) {
         this.cluster = cluster;
@@ -137,7 +134,6 @@ public final class Feed implements AutoCloseable {
         this.undated = request.source().after();
         this.after = request.after();
         this.onLag = onLag;
-        this.flushes = flushes;
         this.onReady = onReady;
         this.onClose = onClose;
         this.openedAt = cluster.env().nanoTime();
@@ -173,10 +169,6 @@ public final class Feed implements AutoCloseable {
         return terms.viewpoint().entry().sources().isEmpty() && frontierOnRows
                 ? format
                 : List.of(format, terms.viewpoint().entry(), frontierOnRows);
-    }
-
-    Flushes flushes() {
-        return flushes;
     }
 
     boolean hasFrontierOnRows() {

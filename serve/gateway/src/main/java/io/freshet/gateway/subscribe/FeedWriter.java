@@ -65,7 +65,7 @@ public final class FeedWriter {
             while (!ended.isDone()) {
                 Update update = unfinished != null ? unfinished : feed.poll();
                 if (update == null) {
-                    feed.flushes().add(output);
+                    output.flush();
                     return;
                 }
                 unfinished = update;

@@ -6,7 +6,6 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.live.LiveQueries;
-import io.freshet.gateway.net.Flushes;
 import io.freshet.mirror.Subscription;
 import io.freshet.mirror.Update;
 import io.freshet.plan.Catalog;
@@ -42,7 +41,6 @@ public final class Feeds {
     private final LiveQueries live;
     private final Queue<Woken> woken = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean delivering = new AtomicBoolean();
-    private final Flushes flushes = new Flushes();
     private final Set<Feed> open = new LinkedHashSet<>();
 
     /** When the last slice ended with feeds still waiting, or 0 if it left none. */
@@ -72,7 +70,7 @@ public final class Feeds {
             case FeedRequest.Steps steps -> cluster.mirror().subscribe(steps.request(), onReady);
             case FeedRequest.Live queries -> live.open(queries.request(), onReady);
         };
-        Feed feed = new Feed(cluster, user, permission, request, subscribe, onLag, flushes, this::wake, this::forget);
+        Feed feed = new Feed(cluster, user, permission, request, subscribe, onLag, this::wake, this::forget);
         open.add(feed);
         cluster.meters().subscriptions().incrementAndGet();
         CompletableFuture<Feed> opened = Futures.attempt(() -> feed.awaitFirst(job, FIRST_UPDATE_GRACE))
@@ -117,15 +115,6 @@ public final class Feeds {
      * and are served in short slices, so that commits and reads on the same loop don't wait behind them all.
      */
     private void deliver() {
-        flushes.gather();
-        try {
-            serveSlice();
-        } finally {
-            flushes.finish();
-        }
-    }
-
-    private void serveSlice() {
         Env env = cluster.env();
         long start = env.nanoTime();
         long slice = sliceNanos(start);
@@ -134,7 +123,6 @@ public final class Feeds {
             for (Woken next = woken.poll(); next != null; next = woken.poll()) {
                 next.feed().wakeReader();
                 if (env.nanoTime() - start > slice) {
-                    flushes.finish();
                     yieldedAt = env.nanoTime();
                     env.schedule(Duration.ZERO, this::deliver);
                     return;
