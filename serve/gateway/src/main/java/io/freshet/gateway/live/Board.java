@@ -157,6 +157,7 @@ final class Board {
     }
 
     /** Goes as far as it can. Whatever it then waits for has it look again. */
+    @SuppressWarnings("ReferenceEquality") // A clock that repeats a moment has ticked.
     void look() {
         Clock own = clock;
         if (isClosed || own == null || floor == null) {
@@ -164,7 +165,9 @@ final class Board {
         }
         if (target == null) {
             Moment latest = own.latest();
-            if (latest == null || !latest.frontier().covers(floor)) {
+            if (latest == null
+                    || (latest == looked && !isDue)
+                    || !latest.frontier().covers(floor)) {
                 own.await(this, true);
                 return;
             }

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The real moments at which some views and tables can all be read. If one of the views has all their sources, its versions are such moments
- * wherever the other views have them too. Otherwise the controller is asked for moments, at which every view stops.
+ * wherever the other views have them too. Otherwise the controller is asked where the other sources stood at the first view's versions.
+ * If neither gives a moment, it is asked for one at which every view stops.
  */
 final class Clock {
     /** Each costs every group of views a step that it might have skipped. So gateways ask together, at multiples of this. */
@@ -55,6 +56,11 @@ final class Clock {
 
     /** The lead repeats a version while its sources are quiet, and each repetition is a tick. */
     private @Nullable Moment seenVersion;
+
+    /** The first view's version that the controller was last asked about. */
+    private @Nullable Frontier lookedUp;
+
+    private boolean isLookingUp;
 
     private volatile @Nullable Moment latest;
     private long tickNanos;
@@ -129,6 +135,7 @@ final class Clock {
     void await(Board board, boolean hasChange) {
         waiting.add(board);
         isUrgent |= hasChange;
+        lookUpVersion();
     }
 
     /**
@@ -181,6 +188,7 @@ final class Clock {
 
     /** Looks for a newer moment, after a track has moved. */
     void review() {
+        lookUpVersion();
         do {
             if (coming == null) {
                 coming = nextMoment();
@@ -242,7 +250,7 @@ final class Clock {
                 Duration.ofNanos(1000 * (STOP_MICROS - Math.floorMod(env.wallMicros(), STOP_MICROS))), () -> {
                     scheduleStop();
                     idlePeriods++;
-                    boolean isServed = lead != null
+                    boolean isServed = (lead != null || (lookedUp != null && nextStop.getNumberOfDependents() == 0))
                             && env.nanoTime() - tickNanos < 1000 * STOP_MICROS * (isUrgent ? 1 : IDLE_STOPS);
                     if (!isAsking && !isServed && !boards.isEmpty() && (isUrgent || idlePeriods >= IDLE_STOPS)) {
                         askForStop();
@@ -280,13 +288,42 @@ final class Clock {
                 Futures.forward(nextStop, awaited);
             }
         } else if (timer != null) {
-            if (stops.size() == MOST_STOPS) {
-                stops.removeLast();
-            }
-            stops.add(stop.restrict(sources));
-            awaited.complete(stops.getLast().frontier());
+            awaited.complete(addStop(stop).frontier());
             review();
         }
+    }
+
+    /** The moment at which the view took a step usually has all sources. Asking for it costs no view anything. */
+    private void lookUpVersion() {
+        Moment version = lead != null || !isUrgent || isLookingUp
+                ? null
+                : views.getFirst().versions().peekLast();
+        if (version == null || version.frontier().equals(lookedUp)) {
+            return;
+        }
+        lookedUp = version.frontier();
+        isLookingUp = true;
+        var _ = hub.cluster()
+                .controller()
+                .momentAt(version.frontier())
+                .thenAcceptAsync(
+                        whole -> {
+                            isLookingUp = false;
+                            if (timer != null) {
+                                whole.filter(each -> each.frontier().hasAll(sources))
+                                        .ifPresent(this::addStop);
+                                review();
+                            }
+                        },
+                        env);
+    }
+
+    private Moment addStop(Moment stop) {
+        if (stops.size() == MOST_STOPS) {
+            stops.removeLast();
+        }
+        stops.add(stop.restrict(sources));
+        return stops.getLast();
     }
 
     void close() {
