@@ -18,6 +18,9 @@ The least that it could cost: 10,000 rows a second (old and new), one search of 
 
 Sort keys and the stretches of a comparison were already there for reads by index, so `Region` only combines them. Only conjuncts that can't fail are used, as in a read, so the index hides no error.
 
+A point in a `box` is two ranges, over axes for the point's x and y (`BoxTests`). Circles and polygons are not indexed: their tests can overflow on a far row, and the index would hide that error. The box's test was not simply
+declared unable to fail, since workers and replicas go by the same list, and a view's errors must not change with the build.
+
 ## The budget
 
 The first idea was to take an overspending subscriber out of its audience, and let it resume from history now and then. That needs no new machinery, but it diverges. Each catch-up costs its own gap, so with 2,000 of

@@ -42,7 +42,7 @@ None of the others was built. What decided was that resuming, a change of entitl
 
 ## Not built
 
-Joins and aggregates in a live query; an index for geometric boxes (`<@`); adding a query to a running connection, which now costs its other queries a whole answer each; every step of a live query.
+Joins and aggregates in a live query; adding a query to a running connection, which now costs its other queries a whole answer each; every step of a live query.
 
 ## Where the time goes
 

@@ -46,6 +46,18 @@ which then fetched their views. Stand-ins now wait 10 s in that case. Calls also
 
 [The run](ten-times-lumen.md#the-third-run-of-ten-copies) still missed both goals. The controller kept its leader through the cut and the return, and its longest stall was 0.46 s.
 
+## Telling clients where to go
+
+A client that picks its next gateway at random meets a second dead one two times in five, with six gateways in three zones, and then waits 5 s for its login.
+
+| option | why, or why not |
+| --- | --- |
+| Race two gateways after 1 s of silence | It needs a line every 0.4 s for every quiet subscriber, and doubles the logins just when they are dearest. Not built. |
+| A catalog that clients query | One more round trip for each of 100,000, and every client would have to sort and shuffle it alike. |
+| **A list at login, already in the order to try** | Chosen. It costs no round trip, and a client needs no notion of zones. It is as old as the connection, so clients keep their own addresses behind it. |
+
+`timed/lost-zones-clients-meet-another-dead-gateway.py` pauses every node of one zone. Its 60 clients, who each knew one address, were current after 2.3 s over SQL and HTTP, and 2.4 s with the JavaScript package. That is one run on one busy machine, with next to no load.
+
 ## Wrong guesses
 
 - *A stall in forwarding holds the clients.* They were waiting for TCP.

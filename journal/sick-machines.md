@@ -66,6 +66,10 @@ The sender doubles its wait at each loss, so a stall can be as long as the troub
 Capping the wait on clients' sockets was tried, with the script, in `dc6c2021`, and taken out. The kernel counts tries, so it gives a connection up after half a minute and not 15, and a client that only
 listens never finds out. `TCP_USER_TIMEOUT` would mend that, but would also end a client that has merely stopped reading. Links between nodes have keep-alives at both ends, and keep the cap.
 
+Clients' sockets now have both, and lose both while they stand still (`ClientResends`). Every few minutes the gateway asks the kernel whether a socket is waiting to send. One that is, twice in a row, gets the kernel's own rules back, whether its client
+is away or has stopped reading. So the limit of 15 minutes ends nobody whom the kernel would have kept. Not chosen: a limit of weeks with our own check, which would leave closed sockets resending for as long; and capping only once a socket is seen to resend, which means asking
+about every socket every second or two.
+
 ## At full load
 
 Full Lumen on 32 cores, one run each. Every leader moved, and no sampled answer was wrong.

@@ -27,4 +27,5 @@ A cursor that was between two `FETCH`es missed the silence altogether. It now ru
 
 **Open:** `promise/late-reader-stays-on-a-cut-off-gateway`. A gateway can't see when a stream's client reads. Only a longer silence or an error would reach one that is late, and both break the promise of a notice each second.
 A silence of 3.5 s was tried, and taken out again. The script passed with a wait of 2.68 s. But all who stay then miss three notices, and a client that takes 2 s over an event would still meet no silence.
-The script can also pass by luck, if its client happens to be waiting as the silence begins.
+So a cut-off gateway's notices now say that it is, by their code, and the JavaScript package leaves on the first. That takes a silence of the stores too, or an outage of the controller would move every client for nothing.
+A client that minds only silence can still stay, so the script stays open. It can also pass by luck, if its client happens to be waiting as the silence begins.
