@@ -4,7 +4,8 @@ Every statement's answer, the tables at the end, and every answer of a view to a
 Transactions that roll back or time out also write a value on which one view would fail.
 SEED, ROWS, SECONDS_OF_LOAD and SETTINGS vary the run. With PREPARE=1 some commits wait for shadows. FAULTS names the roles to strike,
 and with DDL=1 views come, go and are replaced, and backups are taken. With RELEASE=COMMIT the cluster begins as that release,
-and the load goes on while it is upgraded, taken back, upgraded again and raised.
+and the load goes on while it is upgraded, taken back, upgraded again and raised. With STUTTER=1 the workers now and then run a tenth of
+the time, so that seals are held for seconds. UP has more options for `freshet up`.
 """
 
 import itertools
@@ -13,6 +14,7 @@ import random
 import time
 from base64 import b64encode
 from collections import Counter, defaultdict
+from contextlib import suppress
 from urllib.request import Request, urlopen
 
 import psycopg
@@ -45,7 +47,7 @@ VIEWS = {
     "top": "SELECT id, v FROM (SELECT id, v FROM {s}.a UNION ALL SELECT id, v FROM {s}.b) q ORDER BY v DESC, id LIMIT 50",
 }
 seed = int(os.environ.get("SEED", 1))
-settings = [f"--set={each}" for each in os.environ.get("SETTINGS", "").split()]
+settings = [f"--set={each}" for each in os.environ.get("SETTINGS", "").split()] + os.environ.get("UP", "").split()
 cluster = Cluster(
     "--sources", "s", "--workers", "3", *settings, memory_mb=9000, launcher=release(RELEASE) if RELEASE else "./freshet"
 )
@@ -212,6 +214,20 @@ def ddl():
         trial.log(statement[:45], got, f"{time.monotonic() - began:.1f} s")
 
 
+def stutter():
+    workers = [node for node in cluster.nodes(role="worker") if node["pid"]]
+    with suppress(ProcessLookupError):
+        for _ in range(15):
+            for node in workers:
+                cluster.pause(node)
+            time.sleep(0.27)
+            for node in workers:
+                cluster.resume(node)
+            time.sleep(0.03)
+    for node in workers:
+        cluster.resume(node)
+
+
 def upgrade():
     time.sleep(8)
     old, trying = cluster.launcher, ("./freshet", "restart", "--keep-version")
@@ -230,6 +246,8 @@ for number in range(8):
     trial.repeat(writer(number), 0.02 if number < 5 else 0.05)
 if victims := os.environ.get("FAULTS", "").split():
     trial.repeat(lambda: trial.strike(faults, victims), 5)
+if os.environ.get("STUTTER"):
+    trial.repeat(stutter, 4)
 if os.environ.get("DDL"):
     trial.repeat(ddl, 2)
 trial.over.wait(int(os.environ.get("SECONDS_OF_LOAD", 60)))
