@@ -1,5 +1,6 @@
 package io.freshet.bench.routes;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.bench.wire.Endpoint;
@@ -32,6 +33,9 @@ public final class Routes {
     private static final int SHORT_TURNS = 501;
     private static final int VISIBLE_TURNS = 51;
     private static final int LONG_TURNS = 3;
+    private static final int COMMITS = 2000;
+    private static final List<Integer> PIPELINES = List.of(1, 10, 50);
+    private static final String RESTOCK = "UPDATE " + TABLE + " SET stock = stock + 1 WHERE id = ";
 
     private final Target target;
     private final Timings timings;
@@ -106,6 +110,13 @@ public final class Routes {
 
     private void write(Connection sql) {
         time("one-row commit", SHORT_TURNS, 1, _ -> restock(sql, anyId()));
+        for (int pipeline : PIPELINES) {
+            time(
+                    "2,000 commits, in pipelines of " + pipeline,
+                    1,
+                    COMMITS,
+                    _ -> OneSession.commit(target.gateway(1), RESTOCK + "$1", this::anyId, COMMITS, pipeline));
+        }
         time("one-row commit, until a view has it", VISIBLE_TURNS, 1, _ -> commitAndSee(sql));
         time("UPDATE of every row", 1, size, _ -> update(sql, "UPDATE " + TABLE + " SET stock = stock + 1"));
         time("  and then until a view has it", 1, 1, _ -> see(sql, anyId()));
@@ -152,7 +163,7 @@ public final class Routes {
     }
 
     private static long restock(Connection sql, int id) throws SQLException {
-        return update(sql, "UPDATE " + TABLE + " SET stock = stock + 1 WHERE id = " + id);
+        return update(sql, RESTOCK + id);
     }
 
     private static long see(Connection sql, int id) throws SQLException {
