@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ public interface SourceProbe {
      * @param hold how long until the primary lets the hold go by itself
      */
     Attempt begin(Duration hold, LongConsumer position);
+
+    /** Has the primary tell of each position that it acknowledges, for {@link Attempt#useLastTold}. Ask before each attempt that may want it. */
+    default void watchHead() {}
 
     /**
      * Reads the head, confirmed with the quorum. It is at least every position acknowledged before this call. The
@@ -144,6 +148,14 @@ public interface SourceProbe {
 
     /** One source's part in one attempt to find a moment. It ends with {@link #confirm}'s callback or is abandoned. */
     interface Attempt {
+        /**
+         * Ends round one without its answer, if the primary has told of an earlier reading. That is as safe, since round two shows whether
+         * it still held. It does if the primary has been paused since.
+         */
+        default OptionalLong useLastTold() {
+            return OptionalLong.empty();
+        }
+
         /**
          * Round two, to be sent only when round one has been answered by every source: releases the hold, and asks
          * whether anything later has been acknowledged or made visible. The callback never runs if the primary stays silent,

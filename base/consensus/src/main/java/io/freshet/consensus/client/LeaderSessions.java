@@ -205,6 +205,11 @@ public final class LeaderSessions {
         }
 
         @Override
+        public void flush() {
+            link.flush();
+        }
+
+        @Override
         public boolean isWritable() {
             return link.isWritable();
         }

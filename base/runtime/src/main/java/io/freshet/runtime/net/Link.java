@@ -20,6 +20,9 @@ public interface Link<T> {
      */
     void send(T message);
 
+    /** Has what waits for the end of the turn leave now. It is only a hint, and costs a system call. */
+    default void flush() {}
+
     /** False while a few megabytes wait to be sent, until {@link Listener#onWritable}; and false once closed. */
     boolean isWritable();
 

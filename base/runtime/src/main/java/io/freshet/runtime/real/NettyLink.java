@@ -204,7 +204,8 @@ final class NettyLink<O, I> implements Link<O> {
     }
 
     // All of a turn's messages go out in one buffer, and so in one system call.
-    private void flush() {
+    @Override
+    public void flush() {
         if (established && !cut && !unsent.isEmpty()) {
             ByteBuf frames = channel().alloc().ioBuffer(Math.toIntExact(unsentBytes));
             for (byte[] body; (body = unsent.poll()) != null; ) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,11 @@ public final class PrimaryProbe implements SourceProbe {
     private Consumer<TableDef> onOverdueFence = _ -> {};
     private @Nullable Consumer<List<BigTransaction>> onBigTransactions;
     private boolean isWatchingBig;
+    private boolean isWatchingHead;
+
+    /** The last position that this session's primary has told of. */
+    private long told = Round.UNANSWERED;
+
     private long nextId;
 
     public PrimaryProbe(Env env, String source) {
@@ -51,6 +57,13 @@ public final class PrimaryProbe implements SourceProbe {
         startWatchingBig();
         attempt.inSession = link.isWritable() && link.send(new ProbeProtocol.Hold(attempt.id, hold.toNanos()));
         return attempt;
+    }
+
+    @Override
+    public void watchHead() {
+        if (!isWatchingHead && ClusterVersion.spoken() >= 7) {
+            isWatchingHead = link.send(new ProbeProtocol.WatchHead());
+        }
     }
 
     @Override
@@ -184,6 +197,15 @@ public final class PrimaryProbe implements SourceProbe {
         }
 
         @Override
+        public OptionalLong useLastTold() {
+            if (!inSession || told == UNANSWERED) {
+                return OptionalLong.empty();
+            }
+            position = told;
+            return OptionalLong.of(position);
+        }
+
+        @Override
         public void confirm(Consumer<Verdict> callback) {
             Check.that(position != UNANSWERED, "round two was started before round one was answered");
             verdict = callback;
@@ -221,10 +243,14 @@ public final class PrimaryProbe implements SourceProbe {
                 case ProbeProtocol.Held held -> {
                     bookmark = held.bookmark();
                     Round attempt = attempts.get(held.id());
-                    if (attempt != null) {
+                    if (attempt != null && attempt.position == Round.UNANSWERED) {
                         attempt.position = held.position();
                         attempt.onPosition.accept(held.position());
                     }
+                }
+                case ProbeProtocol.Acknowledged head -> {
+                    bookmark = head.bookmark();
+                    told = head.position();
                 }
                 case ProbeProtocol.LossAccepted _ -> {}
                 case ProbeProtocol.BigTransactions(List<BigTransaction> open) -> tellOfBig(open);
@@ -238,6 +264,8 @@ public final class PrimaryProbe implements SourceProbe {
 
         @Override
         public void onDisconnected() {
+            isWatchingHead = false;
+            told = Round.UNANSWERED;
             tellOfBig(List.of());
             List<Round> cutShort = List.copyOf(attempts.values());
             cutShort.forEach(attempt -> attempt.inSession = false);

@@ -26,6 +26,7 @@ final class ProbeSession implements Link.Listener<ProbeProtocol.Request> {
     private final Consumer<Consumer<SourceProbe.Summary>> summaries;
     private final Map<Long, Acknowledgements.Hold> holds = new LinkedHashMap<>();
     private Runnable unwatchBig = () -> {};
+    private Runnable unwatchHead = () -> {};
 
     ProbeSession(
             Link<ProbeProtocol.Reply> link,
@@ -56,6 +57,11 @@ final class ProbeSession implements Link.Listener<ProbeProtocol.Request> {
                 link.send(new ProbeProtocol.Held(hold.id(), acknowledgements.acknowledged(), group.bookmark()));
                 feeds.sendNow();
             }
+            case ProbeProtocol.WatchHead _ -> {
+                unwatchHead.run();
+                unwatchHead = acknowledgements.watch(this::tellHead);
+                tellHead();
+            }
             case ProbeProtocol.Confirm confirm -> confirm(confirm);
             case ProbeProtocol.Release release -> release(release.id());
             case ProbeProtocol.Summarize summarize -> summarize(summarize.id());
@@ -77,8 +83,17 @@ final class ProbeSession implements Link.Listener<ProbeProtocol.Request> {
     @Override
     public void onClosed() {
         unwatchFences.run();
+        unwatchHead.run();
         unwatchBig.run();
         List.copyOf(holds.keySet()).forEach(this::release);
+    }
+
+    /** It leaves at once. A pause in the rest of the turn would leave the controller with a reading that is out of date. */
+    private void tellHead() {
+        if (continuity.isSure() && link.isWritable()) {
+            link.send(new ProbeProtocol.Acknowledged(acknowledgements.acknowledged(), group.bookmark()));
+            link.flush();
+        }
     }
 
     /**
@@ -86,7 +101,7 @@ final class ProbeSession implements Link.Listener<ProbeProtocol.Request> {
      * that no other primary could have acknowledged anything by now.
      */
     private void confirm(ProbeProtocol.Confirm confirm) {
-        boolean stillTheHead = acknowledgements.acknowledged() == confirm.position();
+        boolean stillTheHead = continuity.isSure() && acknowledgements.acknowledged() == confirm.position();
         release(confirm.id());
         if (stillTheHead) {
             group.readBarrier(leading -> link.send(new ProbeProtocol.Verdict(confirm.id(), leading)));

@@ -69,12 +69,21 @@ public final class ProbeProtocol {
     @Tag(200)
     @Since(7)
     public record Expire(ExpiryOrder order) implements Request {}
+    /** Asks for {@link Acknowledged}, for the rest of the session. */
+    @Tag(230)
+    @Since(7)
+    public record WatchHead() implements Request {}
 
     /** What the primary sends. */
     public sealed interface Reply {}
 
     @Tag(1)
     public record Held(long id, long position, Bookmark bookmark) implements Reply {}
+
+    /** The primary has begun to acknowledge this position. It is as good a reading as {@link Held}, but for the hold. */
+    @Tag(230)
+    @Since(7)
+    public record Acknowledged(long position, Bookmark bookmark) implements Reply {}
 
     @Tag(2)
     public record Verdict(long id, boolean stillTheHead) implements Reply {}

@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  * its position at the instant between the rounds, so together they are a real moment, whatever the others did.
  *
  * <p>Round one goes in waves, the slow sources first, so that the prompt ones are held only briefly.
+ *
+ * <p>Among many sources some primary is nearly always paused, and holding the others for it would delay every commit. So there each tells
+ * of every position that it acknowledges, and the last that it told stands in for an answer that is late. It acknowledges nothing while it is
+ * paused, and reads round two first when it wakes. So it makes the moment late, and doesn't spoil it.
  */
 final class Attempt {
     /**
@@ -48,6 +52,12 @@ final class Attempt {
         void onSettled();
     }
 
+    /** With no more sources than this, pauses are too rare to be worth a message for each of their entries. */
+    private static final int FEW = 6;
+
+    /** Beyond twice the round trip, how long round one waits for a source that tells of its positions. */
+    private static final Duration SLACK = Duration.ofMillis(1);
+
     /** A source may answer round two this late and still be logged. */
     private static final Duration LAST_WORD = Duration.ofSeconds(2);
     /** How long the sources that have confirmed wait for those whose verdicts are deferred. */
@@ -58,6 +68,7 @@ final class Attempt {
     private final List<Source> instant;
     private final Duration confirmPatience;
     private final boolean resting;
+    private final boolean isWide;
     private final Listener listener;
     private final Map<Source, SourceProbe.Attempt> parts = new LinkedHashMap<>();
     private final Map<Source, Long> positions = new LinkedHashMap<>();
@@ -71,6 +82,7 @@ final class Attempt {
     /** @param resting whether sources whose commits a hold would stop are only to be read */
     Attempt(Env env, List<Wave> waves, Duration confirmPatience, boolean resting, Listener listener) {
         this.resting = resting;
+        this.isWide = waves.stream().mapToInt(wave -> wave.sources().size()).sum() > FEW;
         this.env = env;
         this.waves = new ArrayList<>(waves);
         this.instant = waves.stream()
@@ -94,6 +106,9 @@ final class Attempt {
                 .multipliedBy(2);
         long askedAt = env.nanoTime();
         for (Source source : wave.sources()) {
+            if (isWide) {
+                source.probe().watchHead();
+            }
             parts.put(
                     source,
                     source.probe()
@@ -110,7 +125,30 @@ final class Attempt {
                                         }
                                     }));
         }
-        await(wave.sources().isEmpty() ? Duration.ZERO : wave.patience(), this::endWave);
+        long roundTripNanos =
+                wave.sources().stream().mapToLong(Source::roundTripNanos).max().orElse(0);
+        Duration brief = SLACK.plusNanos(2 * roundTripNanos);
+        if (wave.sources().isEmpty()) {
+            await(Duration.ZERO, this::endWave);
+        } else if (isWide && brief.compareTo(wave.patience()) < 0) {
+            await(brief, () -> doWithoutAnswers(wave, wave.patience().minus(brief)));
+        } else {
+            await(wave.patience(), isWide ? () -> doWithoutAnswers(wave, Duration.ZERO) : this::endWave);
+        }
+    }
+
+    private void doWithoutAnswers(Wave wave, Duration patienceLeft) {
+        for (Source source : wave.sources()) {
+            SourceProbe.Attempt part = parts.get(source);
+            if (part != null && !positions.containsKey(source)) {
+                source.doWithoutAnswer(part).ifPresent(position -> positions.put(source, position));
+            }
+        }
+        if (patienceLeft.isZero() || positions.keySet().containsAll(wave.sources())) {
+            endWave();
+        } else {
+            await(patienceLeft, this::endWave);
+        }
     }
 
     private void endWave() {

@@ -2,6 +2,7 @@ package io.freshet.controller.moments;
 
 import io.freshet.source.SourceProbe;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,9 @@ final class Source {
     static final Duration NEAR = Duration.ofMillis(60);
     /** How long a slow source may take. */
     static final Duration SLOW = Duration.ofMillis(400);
+
+    /** One that is late for so many attempts in a row is not just pausing. */
+    private static final int MOST_UNHEARD = 3;
 
     private static final int MISSES_FORGIVEN = 1;
     private static final int ANSWERS_TO_COME_NEAR = 4;
@@ -37,6 +41,9 @@ final class Source {
     private int farness;
 
     private long quickestNanos = Long.MAX_VALUE / 2;
+    /** How many attempts in a row have done without its answer. */
+    private int unheard;
+
     private boolean silent;
     private boolean dropped;
 
@@ -84,7 +91,18 @@ final class Source {
         return quickestNanos <= PROMPT.toNanos();
     }
 
+    /** About the least that round one has taken of late. */
+    long roundTripNanos() {
+        return Math.min(quickestNanos, SLOW.toNanos());
+    }
+
+    /** Takes the last position that it has told of, in place of its answer to this attempt. */
+    OptionalLong doWithoutAnswer(SourceProbe.Attempt part) {
+        return ++unheard > MOST_UNHEARD ? OptionalLong.empty() : part.useLastTold();
+    }
+
     void answered(Duration took) {
+        unheard = 0;
         silent = false;
         quickestNanos = Math.min(took.toNanos(), quickestNanos + quickestNanos / 8);
         misses = took.compareTo(PROMPT) <= 0 ? 0 : MISSES_FORGIVEN + 1;
