@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.consensus.ListNode.Request;
 import io.freshet.consensus.ListNode.Size;
 import io.freshet.consensus.client.LeaderClient;
+import io.freshet.core.Versions;
+import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.Outcome;
 import io.freshet.sim.SimClusters;
@@ -15,7 +18,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** A group of {@link ListNode}s with tiny checkpoints, whose every step and every answer is checked. */
@@ -23,13 +28,14 @@ final class SimulatedGroup implements ListNode.Observer {
     static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     final Simulation sim;
-    final List<String> names;
+    List<String> names;
     final List<Long> history = new ArrayList<>();
     final Set<Long> terms = new HashSet<>();
 
+    private final Map<String, Env> running = new TreeMap<>();
     private final Set<Long> applied = new HashSet<>();
     private final Set<Long> refused = new HashSet<>();
-    private final LeaderClient<Request, Size> client;
+    final LeaderClient<Request, Size> client;
     private long nextNumber;
     private int largestSizeSeen;
 
@@ -46,11 +52,34 @@ final class SimulatedGroup implements ListNode.Observer {
     }
 
     void start(String name) {
-        sim.node(name).start(env -> new ListNode(env, this));
+        sim.node(name).start(env -> {
+            running.put(name, env);
+            return new ListNode(env, this);
+        });
+    }
+
+    /** Lists two more members. Each running node hears of it at a time of its own, and the newcomers start. */
+    void grow() {
+        ClusterConfig before = sim.config();
+        Membership grown = before.membership()
+                .apply(Membership.Change.raisingTo(Versions.OF_THIS_BUILD.newest()))
+                .apply(Membership.Change.joining(SimClusters.furtherVoters(before)));
+        sim.setConfig(before.with(grown));
+        List<String> founders = names;
+        names = sim.config().names(Role.CONTROLLER);
+        running.values()
+                .forEach(env ->
+                        sim.after(soon(), () -> env.execute(() -> env.current().adopt(grown))));
+        names.stream().filter(name -> !founders.contains(name)).forEach(name -> sim.after(soon(), () -> start(name)));
+    }
+
+    private Duration soon() {
+        return Duration.ofMillis(sim.random().nextInt(1000));
     }
 
     LeaderClient<Request, Size> newClient(String name) {
-        return new LeaderClient<>(sim.tool(name), names, ListNode.PROTOCOL);
+        running.put(name, sim.tool(name));
+        return new LeaderClient<>(running.get(name), names, ListNode.PROTOCOL);
     }
 
     @Override

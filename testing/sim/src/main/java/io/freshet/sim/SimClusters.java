@@ -5,6 +5,7 @@ import io.freshet.runtime.config.NodeSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Cluster files for simulations, in which every node has a machine of its own, and ports mean nothing. */
 public final class SimClusters {
@@ -40,6 +41,28 @@ public final class SimClusters {
         }
         nodes.replaceAll(SimClusters::alone);
         return new ClusterConfig(ClusterConfig.VERSION, "simulated", true, Map.of(), nodes).withFirstShardMap();
+    }
+
+    /** The fourth and fifth voter of each of the cluster's groups. */
+    public static List<NodeSpec> furtherVoters(ClusterConfig config) {
+        List<NodeSpec> nodes = new ArrayList<>();
+        for (int voter = VOTERS + 1; voter <= ClusterConfig.MOST_VOTERS; voter++) {
+            nodes.add(NodeSpec.controller(voter, HOST, PORT));
+            for (String source : config.sources()) {
+                nodes.add(NodeSpec.sourceVoter(source, voter, HOST, PORT));
+            }
+            for (int shard : config.shardMap().shards()) {
+                nodes.add(NodeSpec.store(shard, voter, HOST, PORT));
+            }
+        }
+        nodes.replaceAll(SimClusters::alone);
+        return nodes;
+    }
+
+    /** A new cluster like this one, with five voters in each group. */
+    public static ClusterConfig withFiveVoters(ClusterConfig config) {
+        return config.withNodes(Stream.concat(config.nodes().stream(), furtherVoters(config).stream())
+                .toList());
     }
 
     /** The node on a machine of its own name. */

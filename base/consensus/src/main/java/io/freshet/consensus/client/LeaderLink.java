@@ -2,11 +2,14 @@ package io.freshet.consensus.client;
 
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
+import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.Link;
 import io.freshet.runtime.net.Protocol;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,10 +56,11 @@ public final class LeaderLink<Q, R> {
     private final Protocol<Q, R> protocol;
     private final Protocol<SessionFrame, SessionFrame> carrier;
     private final Listener<R> listener;
-    private final List<String> members;
-    private final @Nullable Attempt[] waiting;
     private final int slowness;
     private final Timer ticker;
+    private List<String> members;
+    private @Nullable Attempt[] waiting;
+    private @Nullable ClusterConfig followed;
     private @Nullable Attempt session;
     private long term;
     private boolean reading = true;
@@ -152,7 +156,25 @@ public final class LeaderLink<Q, R> {
         }
     }
 
+    /** A group can grow. */
+    @SuppressWarnings("ReferenceEquality") // Each membership is one object.
+    private void followMembership() {
+        ClusterConfig config = env.config();
+        if (config != followed && !members.isEmpty()) {
+            followed = config;
+            List<String> group =
+                    config.find(members.getFirst()).map(config::groupOf).orElse(List.of());
+            if (group.size() > members.size() && members.size() == ClusterConfig.USUAL_VOTERS) {
+                members = Stream.concat(members.stream(), group.stream())
+                        .distinct()
+                        .toList();
+                waiting = Arrays.copyOf(waiting, members.size());
+            }
+        }
+    }
+
     private void search() {
+        followMembership();
         for (int member = 0; member < waiting.length; member++) {
             Attempt attempt = waiting[member];
             if (attempt != null && attempt.countQuietTick() >= STALE_TICKS) {

@@ -319,7 +319,7 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
                         new SqlError(
                                 SqlState.CANNOT_CONNECT_NOW,
                                 leader + " can't be reached",
-                                "Nothing was committed. It needs two of its three voters."));
+                                "Nothing was committed. It needs a majority of its voters."));
             }
         }
     }

@@ -25,6 +25,7 @@ final class Admission {
 
     private final Env env;
     private final OwnFolder folder;
+    private final Roster roster;
     private final Peers peers;
     private final Rejoin rejoin;
     private final HistoryAgreement kinship;
@@ -42,13 +43,14 @@ final class Admission {
     private @Nullable Long outvotedNanos;
 
     /** {@code onIdentified} is called once, when the folder may be read. */
-    Admission(Env env, OwnFolder folder, Peers peers, Rejoin rejoin, Runnable onIdentified) {
+    Admission(Env env, OwnFolder folder, Roster roster, Peers peers, Rejoin rejoin, Runnable onIdentified) {
         this.env = env;
         this.restartedEchoNanos = env.nanoTime();
         this.folder = folder;
+        this.roster = roster;
         this.peers = peers;
         this.rejoin = rejoin;
-        this.kinship = new HistoryAgreement(peers.names(), env.self().role() == Role.STORE);
+        this.kinship = new HistoryAgreement(roster::listedPeers, env.self().role() == Role.STORE);
         this.onIdentified = onIdentified;
     }
 
@@ -76,13 +78,21 @@ final class Admission {
         if (message instanceof PeerMessage.Who) {
             peers.send(member, folder.hello());
         }
-        return kinship.isKin(member, folder.origin());
+        return kinship.isKin(member, folder.origin()) && roster.counts(member);
+    }
+
+    /** Whether this founder should count among all the listed members from now on. */
+    boolean shouldGrow() {
+        return roster.mayGrow()
+                && (roster.hasGrownPeer()
+                        || roster.listedPeers().stream()
+                                .allMatch(member -> peers.isLinked(member) && kinship.isKin(member, folder.origin())));
     }
 
     /** Asks again, for as long as the answers matter. */
     void ask() {
         if (!identified) {
-            peers.names().forEach(member -> peers.ask(member, new PeerMessage.Who()));
+            roster.listedPeers().forEach(member -> peers.ask(member, new PeerMessage.Who()));
             review();
         }
     }
@@ -98,6 +108,12 @@ final class Admission {
             review();
         });
         learnSeats();
+        for (String member : roster.listedPeers()) {
+            roster.noteGreeting(member, kinship.isGrownKin(member, folder.origin()));
+            if (kinship.isKin(member, folder.origin()) && !restarted.contains(member)) {
+                roster.noteAtWork(member, folder.origin());
+            }
+        }
         if (!identified && !folder.isBeingEmptied() && kinship.isSettled(folder.origin())) {
             identified = true;
             folder.confirmConversion();
@@ -117,7 +133,7 @@ final class Admission {
     private void learnSeats() {
         boolean isNews = false;
         for (PeerMessage.Hello hello : kinship.kin(folder.origin())) {
-            for (String member : peers.names()) {
+            for (String member : roster.listedPeers()) {
                 Seats.Seat seat = hello.seats().get(member);
                 isNews |= seat != null && folder.seats().learn(member, seat);
             }
@@ -131,7 +147,7 @@ final class Admission {
     /** Obeys an operator and answers with the status, or says why not. */
     void goOnWithout(GoOnWithout order, NodeStatus status, Calls.Responder<NodeStatus> responder) {
         String self = env.self().name();
-        if (!peers.names().contains(order.lost())) {
+        if (!roster.listedPeers().contains(order.lost())) {
             responder.refuse(order.lost() + " is not another voter of " + self + "'s group");
 
         } else if (risksLoss(order)) {
@@ -159,22 +175,28 @@ final class Admission {
     void onGroupAtWork() {
         if (folder.isRestarted() && rejoin.isCaughtUp()) {
             folder.noteAtWork();
+            roster.noteAtWork(env.self().name(), folder.origin());
             peers.greet();
         }
     }
 
     ReplicatedGroup.Memory memory() {
-        int members = peers.names().size() + 1;
-        if (2 * emptied.size() > members) {
+        if (!emptied.isEmpty() && roster.areMostOfTheEstablished(emptied)) {
             return ReplicatedGroup.Memory.LOST;
         }
-        int unproven = restarted.size() + (folder.isRestarted() ? 1 : 0);
-        if (2 * unproven > members) {
+        int unproven = votersAmong(restarted) + (folder.isRestarted() ? 1 : 0);
+        if (roster.isMajority(unproven)) {
             return ReplicatedGroup.Memory.UNPROVEN;
         }
         return folder.isRestarted() || (unproven > 0 && env.nanoTime() - restartedEchoNanos < SILENCE_NANOS)
                 ? ReplicatedGroup.Memory.UNBROKEN
                 : ReplicatedGroup.Memory.SETTLED;
+    }
+
+    private int votersAmong(Set<String> members) {
+        return members.isEmpty()
+                ? 0
+                : (int) members.stream().filter(peers.names()::contains).count();
     }
 
     void onEcho(String follower) {
@@ -184,6 +206,9 @@ final class Admission {
     }
 
     String waitingFor() {
+        if (roster.lacksNewcomers()) {
+            return "waiting to hear of the voters that have joined its group since its cluster file was written";
+        }
         return (identified ? rejoin.awaited() : kinship.awaited())
                 .stream()
                         .map(member -> kinship.isStranger(member, folder.origin()) || rejoin.hasDiverged(member)

@@ -6,7 +6,6 @@ import io.freshet.runtime.net.Link;
 import io.freshet.runtime.net.Protocol;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 
@@ -25,18 +24,18 @@ final class BusySignal {
     private static final int LOOKS_PER_RECONNECT = 20;
 
     private final Env env;
-    private final List<String> others;
+    private final Roster roster;
     private final Map<String, Link<PeerMessage>> links = new HashMap<>();
     private volatile long beatNanos;
     private long cpuNanos;
     private long looks;
 
-    BusySignal(Env env, List<String> others, Peers.Listener listener) {
+    BusySignal(Env env, Roster roster, Peers.Listener listener) {
         this.env = env;
-        this.others = others;
+        this.roster = roster;
         this.beatNanos = env.nanoTime();
         env.network().serve(PROTOCOL, link -> message -> {
-            if (others.contains(link.peer())) {
+            if (roster.listedPeers().contains(link.peer())) {
                 listener.onMessage(link.peer(), message);
             }
         });
@@ -57,9 +56,9 @@ final class BusySignal {
         long before = cpuNanos;
         cpuNanos = cpu.getAsLong();
         if (silentNanos > LATE_NANOS && silentNanos < LONGEST_NANOS && cpuNanos > before) {
-            others.forEach(member -> linkTo(member, own).send(new PeerMessage.Busy()));
+            roster.listedPeers().forEach(member -> linkTo(member, own).send(new PeerMessage.Busy()));
         } else if (looks++ % LOOKS_PER_RECONNECT == 0) {
-            others.forEach(member -> linkTo(member, own));
+            roster.listedPeers().forEach(member -> linkTo(member, own));
         }
     }
 

@@ -13,13 +13,13 @@ final class DiskRoom {
     private static final Duration PERIOD = Duration.ofMillis(250);
 
     private final Env env;
-    private final int members;
+    private final Roster roster;
     private final long reserveBytes;
     private final Set<String> nearlyFull = new HashSet<>();
 
-    DiskRoom(Env env, int members, long reserveBytes) {
+    DiskRoom(Env env, Roster roster, long reserveBytes) {
         this.env = env;
-        this.members = members;
+        this.roster = roster;
         this.reserveBytes = reserveBytes;
         env.every(PERIOD, this::measure);
     }
@@ -29,7 +29,7 @@ final class DiskRoom {
     }
 
     boolean hasRoomOnMajority() {
-        return members - nearlyFull.size() > members / 2;
+        return roster.isMajority(roster.voters().size() - (long) nearlyFull.size());
     }
 
     /** Notes what a member last said of its disk, and returns whether that is news. */

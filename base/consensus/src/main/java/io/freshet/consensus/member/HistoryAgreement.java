@@ -2,12 +2,14 @@ package io.freshet.consensus.member;
 
 import io.freshet.consensus.member.PeerMessage.Hello;
 import io.freshet.consensus.storage.Origin;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -27,13 +29,13 @@ final class HistoryAgreement {
         record Outvoted(List<Long> history) implements Verdict {}
     }
 
-    private final List<String> peers;
+    private final Supplier<List<String>> peers;
     private final boolean recomputable;
     private final Map<String, Hello> heard = new TreeMap<>();
     private final Set<String> excused = new HashSet<>();
 
     /** A group that is {@code recomputable} may be restored, and loses nothing by taking old folders for restored ones. */
-    HistoryAgreement(List<String> peers, boolean recomputable) {
+    HistoryAgreement(Supplier<List<String>> peers, boolean recomputable) {
         this.peers = peers;
         this.recomputable = recomputable;
     }
@@ -52,9 +54,15 @@ final class HistoryAgreement {
         return hello != null && !own.isBlank() && hello.origin().history().equals(own.history());
     }
 
+    /** Whether it does, and says that the group has {@linkplain Roster grown}. */
+    boolean isGrownKin(String member, Origin own) {
+        Hello hello = heard.get(member);
+        return hello != null && hello.grown() != null && isKin(member, own);
+    }
+
     /** The greetings of the members that hold this folder's history. */
     List<Hello> kin(Origin own) {
-        return peers.stream()
+        return peers.get().stream()
                 .filter(peer -> isKin(peer, own))
                 .map(heard::get)
                 .filter(Objects::nonNull)
@@ -63,15 +71,18 @@ final class HistoryAgreement {
 
     /** Whether the folder has a history that the others can't outvote. */
     boolean isSettled(Origin own) {
-        return !own.isBlank() && (excused.containsAll(peers) || peers.stream().anyMatch(peer -> isKin(peer, own)));
+        List<String> all = peers.get();
+        List<String> others = all.stream().filter(peer -> !isKin(peer, own)).toList();
+        return !own.isBlank()
+                && (excused.containsAll(others) || (others.size() < all.size() && !isMajority(others.size())));
     }
 
     /** The members that the agreement waits for. */
     List<String> awaited() {
-        List<String> silent = peers.stream()
+        List<String> silent = peers.get().stream()
                 .filter(peer -> !heard.containsKey(peer) && !excused.contains(peer))
                 .toList();
-        return silent.isEmpty() ? peers : silent;
+        return silent.isEmpty() ? peers.get() : silent;
     }
 
     /** Whether the member is known to hold another history than this folder. */
@@ -91,7 +102,12 @@ final class HistoryAgreement {
                 return new Verdict.Join(history);
             }
         }
-        if (!peers.stream().allMatch(peer -> heard.containsKey(peer) || excused.contains(peer))) {
+        for (List<Long> history : histories) {
+            if (!history.equals(origin.history()) && isMajority(Collections.frequency(histories, history))) {
+                return deferTo(history, own);
+            }
+        }
+        if (!peers.get().stream().allMatch(peer -> heard.containsKey(peer) || excused.contains(peer))) {
             return new Verdict.Stay();
         }
         List<Hello> blank = Stream.concat(Stream.of(own), heard.values().stream())
@@ -111,15 +127,19 @@ final class HistoryAgreement {
         // A stranger's folder can't have been at work here, so one that has is later than any that an earlier release
         // left.
         boolean isAtWork = heard.values().stream().anyMatch(hello -> !hello.restarted());
-        if (isMajority(histories.size()) || (origin.isBlank() && isAtWork)) {
-            return own.empty() || theirs.contains(origin.ticket())
-                    ? new Verdict.Join(theirs)
-                    : new Verdict.Outvoted(theirs);
+        if (origin.isBlank() && isAtWork) {
+            return deferTo(theirs, own);
         }
         return origin.isBlank() && blankWithData == 0 ? new Verdict.Join(theirs) : new Verdict.Stay();
     }
 
+    private static Verdict deferTo(List<Long> theirs, Hello own) {
+        return own.empty() || theirs.contains(own.origin().ticket())
+                ? new Verdict.Join(theirs)
+                : new Verdict.Outvoted(theirs);
+    }
+
     private boolean isMajority(long members) {
-        return 2 * members > peers.size() + 1;
+        return 2 * members > peers.get().size() + 1;
     }
 }

@@ -56,7 +56,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
 
     private final Env env;
     private final StateMachine<R> machine;
-    private final List<String> members;
+    private final Roster roster;
     private final Settings settings;
     private final Events events = new Events();
     private final Storage storage;
@@ -65,6 +65,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
     private final Checkpointer checkpointer;
     private final Recovery recovery;
     private final Peers peers;
+    private final Quarantine quarantine;
     private final Rejoin rejoin;
     private final OwnFolder folder;
     private final Admission admission;
@@ -81,7 +82,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
     public Member(Env env, StateMachine<R> machine) {
         this.env = env;
         this.machine = machine;
-        this.members = env.config().groupOf(env.self());
+        this.roster = new Roster(env);
         this.settings = Settings.of(env.config(), env.self().role());
         this.storage = new Storage(env);
         var _ = storage.watch(machine);
@@ -91,26 +92,31 @@ public final class Member<R> implements ReplicatedGroup<R> {
         Optional<Long> logAgeMicros = LogAge.microsAtStart(env);
         this.ledger = new RaftLog(env, settings.segmentBytes(), machine::reread, applier::enqueue, health);
         CheckpointLog checkpoints = new CheckpointLog(env, MemberFiles.CHECKPOINTS, settings.segmentBytes());
-        this.folder = new OwnFolder(env, ledger, checkpoints);
+        this.folder = new OwnFolder(env, ledger, checkpoints, roster);
         this.recovery = new Recovery(machine, storage, applier, checkpoints, ledger, folder::noteLoss);
         this.checkpointer = new Checkpointer(env, recovery, settings.checkpointBytes());
 
-        this.peers = new Peers(env, members, events);
+        this.peers = new Peers(env, roster, events);
         this.sickLeave = new SickLeave(env, peers, health);
-        this.busySignal = new BusySignal(env, peers.names(), events);
-        this.rejoin = new Rejoin(env, recovery, peers, folder::disown);
-        this.admission = new Admission(env, folder, peers, rejoin, () -> {
+        this.busySignal = new BusySignal(env, roster, events);
+        this.quarantine = new Quarantine(env, peers);
+        this.rejoin = new Rejoin(env, recovery, folder, roster, peers, quarantine);
+        this.admission = new Admission(env, folder, roster, peers, rejoin, () -> {
             phase = Phase.RECOVERING;
             checkpoints.load(this::recover);
         });
         this.sessions = new LeaderSessions(env);
         logAgeMicros.ifPresent(sessions::noteEarlierRun);
-        this.diskRoom = new DiskRoom(env, members.size(), settings.diskReserveBytes());
+        this.diskRoom = new DiskRoom(env, roster, settings.diskReserveBytes());
         Calls.serve(env.network(), Transfer.PROTOCOL, new TransferServer(ledger, checkpoints, checkpointer));
         Calls.serve(
                 env.network(),
                 GoOnWithout.PROTOCOL,
                 (order, responder) -> admission.goOnWithout(order, status(0), responder));
+        env.onMembership(() -> {
+            roster.followMembership();
+            growIfDue();
+        });
         ledger.loadBallot(() -> {
             phase = Phase.IDENTIFYING;
             env.every(RaftEngine.BEAT, this::beat);
@@ -235,8 +241,33 @@ public final class Member<R> implements ReplicatedGroup<R> {
     private void run() {
         phase = Phase.RUNNING;
         checkpointer.resume();
-        engine = new RaftEngine(env, members, ledger, settings.tuning(), events);
+        engine = new RaftEngine(env, roster.voters(), ledger, settings.tuning(), events);
         engine.start();
+    }
+
+    /** An engine has one set of members, so the group elects its leader anew. */
+    private void growIfDue() {
+        if (!admission.shouldGrow()) {
+            return;
+        }
+        roster.grow(folder.origin());
+        LOG.info("The group now has {} voters", roster.voters().size());
+        if (engine != null) {
+            engine.stop();
+            endLeadership();
+            run();
+        }
+        peers.greet();
+    }
+
+    private void endLeadership() {
+        Leadership<R> current = leadership;
+        if (current != null) {
+            LOG.info("No longer leading term {}", current.term);
+            leadership = null;
+            peers.names().forEach(peer -> peers.send(peer, new PeerMessage.SteppedDown(current.term)));
+            current.end();
+        }
     }
 
     private boolean hasRecovered() {
@@ -247,7 +278,9 @@ public final class Member<R> implements ReplicatedGroup<R> {
         busySignal.onBeat();
         peers.reconnect();
         admission.ask();
+        growIfDue();
         if (hasRecovered()) {
+            quarantine.ask();
             admission.rejoin();
             runIfAdmitted();
         }
@@ -268,10 +301,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
     private void followEngine(RaftEngine running) {
         Leadership<R> current = leadership;
         if (current != null && !(running.isLeader() && current.term == ledger.term())) {
-            LOG.info("No longer leading term {}", current.term);
-            leadership = null;
-            peers.names().forEach(peer -> peers.send(peer, new PeerMessage.SteppedDown(current.term)));
-            current.end();
+            endLeadership();
         }
         if (leadership != null) {
             leadership.proposals.wake();
@@ -293,7 +323,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
     }
 
     private void onPulse(String leader, PeerMessage.Pulse pulse) {
-        if (rejoin.isAdmitted() && pulse.term() >= ledger.term()) {
+        if (rejoin.isAdmitted() && pulse.term() >= ledger.term() && !quarantine.holds(leader)) {
             sessions.notePulse();
             boolean neglected = engine != null && !engine.heardFromLeader(leader, pulse.term());
             peers.send(leader, new PeerMessage.Echo(pulse.term(), pulse.round(), neglected, diskRoom.hasRoomHere()));
@@ -320,6 +350,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
             boolean isHeard = admission.screen(member, message);
             if (message instanceof PeerMessage.Hello && phase != Phase.OPENING) {
                 admission.review();
+                growIfDue();
             }
             if (!isHeard || !hasRecovered()) {
                 return;
@@ -327,7 +358,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
             switch (message) {
                 case PeerMessage.Hello _, PeerMessage.Who _ -> {}
                 case PeerMessage.Raft(RaftMessage raft) -> {
-                    if (engine != null && rejoin.allows(raft)) {
+                    if (engine != null && rejoin.allows(raft) && !quarantine.holds(member)) {
                         engine.receive(member, raft);
                     }
                 }
@@ -350,6 +381,15 @@ public final class Member<R> implements ReplicatedGroup<R> {
                         leadership.handover.begin(List.of(member));
                     }
                 }
+                case PeerMessage.GiveUp(long id) -> {
+                    Runnable answer = () -> peers.send(member, new PeerMessage.GivenUp(id));
+                    if (engine == null) {
+                        answer.run();
+                    } else {
+                        engine.giveUpTerm(answer);
+                    }
+                }
+                case PeerMessage.GivenUp answer -> quarantine.onGivenUp(member, answer);
                 case PeerMessage.Survey survey -> rejoin.answer(member, survey);
                 case PeerMessage.Report report -> {
                     rejoin.onReport(member, report);
@@ -375,7 +415,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
             if (message instanceof RaftMessage.Accepted && applier.backlogBytes() > MOST_UNAPPLIED_BYTES) {
                 // The leader sends no more until it has this answer.
                 applier.whenIdle(() -> send(member, message));
-            } else if (rejoin.allows(message) && sickLeave.allows(message)) {
+            } else if (rejoin.allows(message) && sickLeave.allows(message) && !quarantine.holds(member)) {
                 peers.send(member, new PeerMessage.Raft(message));
             }
         }

@@ -23,12 +23,14 @@ final class OwnFolder {
     private final RaftLog ledger;
     private final CheckpointLog checkpoints;
     private final Seats seats;
+    private final Roster roster;
     private Origin origin;
     private boolean incomplete;
     private boolean emptying;
     private boolean restarted = true;
 
-    OwnFolder(Env env, RaftLog ledger, CheckpointLog checkpoints) {
+    OwnFolder(Env env, RaftLog ledger, CheckpointLog checkpoints, Roster roster) {
+        this.roster = roster;
         this.env = env;
         this.ledger = ledger;
         this.checkpoints = checkpoints;
@@ -38,6 +40,7 @@ final class OwnFolder {
                 .map(format -> found.readAs(format, env.disk()))
                 .orElse(found);
         this.incomplete = env.disk().exists(INCOMPLETE);
+        roster.load(origin);
     }
 
     Seats seats() {
@@ -49,7 +52,7 @@ final class OwnFolder {
     }
 
     PeerMessage.Hello hello() {
-        return new PeerMessage.Hello(origin, isEmpty(), restarted, seats.all());
+        return new PeerMessage.Hello(origin, isEmpty(), restarted, seats.all(), roster.isGrown() ? true : null);
     }
 
     /** Whether it may be an old copy, since the member has yet to catch up with a group at work. */
@@ -144,6 +147,7 @@ final class OwnFolder {
             confirmConversion();
         }
         origin = origin.join(history, env.disk());
+        roster.load(origin);
         onJoined.run();
     }
 

@@ -8,6 +8,7 @@ import io.freshet.consensus.storage.Reigns;
 import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.runtime.health.Health;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +30,13 @@ sealed interface PeerMessage {
     @Tag(3)
     record Echo(int term, long round, boolean neglected, boolean hasDiskRoom) implements PeerMessage {}
 
-    /** A member that has restarted asks where the others are. */
+    /**
+     * A member that has restarted asks where the others are.
+     *
+     * @param without the members that it will not wait for, and that the others must first put in {@link Quarantine}
+     */
     @Tag(4)
-    record Survey(long id) implements PeerMessage {}
+    record Survey(long id, @Since(7) @Nullable List<String> without) implements PeerMessage {}
 
     /** The term and the last entry that the member had on disk at some time after the survey arrived, with its log's leaderships and what it had applied. */
     @Tag(5)
@@ -40,12 +45,22 @@ sealed interface PeerMessage {
             int term,
             LogPosition last,
             Reigns reigns,
-            @Nullable Bookmark applied) implements PeerMessage {
+            @Nullable Bookmark applied,
+            @Since(7) @Nullable Standing standing)
+            implements PeerMessage {
         /** Whether this log holds all that the other member has applied. */
         boolean holds(Report other) {
             return other.applied == null || reigns.leadThrough(other.applied, last.index());
         }
     }
+
+    /**
+     * What a member of a group of over three adds to its reports.
+     *
+     * @param isComplete false if its folder was empty or damaged, and it has not caught up since
+     * @param quarantined those in its {@link Quarantine}
+     */
+    record Standing(boolean isComplete, List<String> quarantined) {}
 
     /** The sender has stopped leading this term. If it can't hear, the others would otherwise wait out its silence too. */
     @Tag(6)
@@ -56,9 +71,15 @@ sealed interface PeerMessage {
      *
      * @param restarted whether the sender has yet to catch up with a group at work since it started
      * @param seats where it runs, and where it knows the others to
+     * @param grown true if it is a founder that counts among more, as {@link Roster} says, and otherwise null
      */
     @Tag(7)
-    record Hello(Origin origin, boolean empty, boolean restarted, Map<String, Seats.Seat> seats)
+    record Hello(
+            Origin origin,
+            boolean empty,
+            boolean restarted,
+            Map<String, Seats.Seat> seats,
+            @Since(7) @Nullable Boolean grown)
             implements PeerMessage {}
 
     /** Asks for a {@link Hello}. A member that has nothing else to send would never find out that its link is dead. */
@@ -81,4 +102,13 @@ sealed interface PeerMessage {
     @Since(7)
     @Tag(12)
     record Claim() implements PeerMessage {}
+
+    /** Asks a member in {@link Quarantine} to stop leading, or standing for election, in its present term. */
+    @Since(7)
+    @Tag(230)
+    record GiveUp(long id) implements PeerMessage {}
+
+    @Since(7)
+    @Tag(231)
+    record GivenUp(long id) implements PeerMessage {}
 }

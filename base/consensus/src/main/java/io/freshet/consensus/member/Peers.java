@@ -31,28 +31,34 @@ final class Peers {
     }
 
     private final Env env;
-    private final List<String> names;
+    private final Roster roster;
     private final Listener listener;
     private final Map<String, Link<PeerMessage>> outgoing = new HashMap<>();
     private final Map<String, Link<PeerMessage>> incoming = new HashMap<>();
     private final Map<String, Integer> unansweredBeats = new HashMap<>();
     private final Set<String> interrupted = new HashSet<>();
 
-    Peers(Env env, List<String> members, Listener listener) {
+    Peers(Env env, Roster roster, Listener listener) {
         this.env = env;
-        this.names =
-                members.stream().filter(name -> !name.equals(env.self().name())).toList();
+        this.roster = roster;
         this.listener = listener;
         env.network().serve(PROTOCOL, this::accept);
     }
 
+    /** Those that count in this member's majorities. */
     List<String> names() {
-        return names;
+        return roster.votingPeers();
+    }
+
+    /** Whether the member's link to this one is open. */
+    boolean isLinked(String member) {
+        Link<PeerMessage> link = incoming.get(member);
+        return link != null && link.isOpen();
     }
 
     /** Opens the links that have closed or seem stuck. Called every beat. */
     void reconnect() {
-        for (String name : names) {
+        for (String name : roster.listedPeers()) {
             Link<PeerMessage> link = outgoing.get(name);
             Integer beats = unansweredBeats.computeIfPresent(name, (_, count) -> count + 1);
             if (link != null && beats != null && beats > STUCK_BEATS) {
@@ -70,7 +76,10 @@ final class Peers {
 
     /** Sends the greeting again, however full the links are. */
     void greet() {
-        names.stream().map(outgoing::get).filter(Objects::nonNull).forEach(link -> link.send(listener.greeting()));
+        roster.listedPeers().stream()
+                .map(outgoing::get)
+                .filter(Objects::nonNull)
+                .forEach(link -> link.send(listener.greeting()));
     }
 
     /** Sends the message, or drops it if the link is closed or full, so that a silent member costs bounded memory. */
@@ -96,7 +105,7 @@ final class Peers {
 
     private Link.Listener<PeerMessage> accept(Link<PeerMessage> link) {
         String member = link.peer();
-        if (!names.contains(member)) {
+        if (!roster.listedPeers().contains(member)) {
             link.close();
             return _ -> {};
         }

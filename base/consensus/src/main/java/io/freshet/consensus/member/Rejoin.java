@@ -6,7 +6,9 @@ import io.freshet.consensus.storage.LogEntry;
 import io.freshet.consensus.storage.LogPosition;
 import io.freshet.consensus.storage.RaftLog;
 import io.freshet.consensus.storage.Reigns;
+import io.freshet.core.ClusterVersion;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.config.ClusterConfig;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -29,27 +31,45 @@ import org.jspecify.annotations.Nullable;
  *
  * The best log may end in entries that are later overwritten, so the survey is repeated and the bar lowered.
  *
+ * <p>In a group of five, the reports of a majority of the group will do after a while, if none of those is known to have lost its own disk.
+ * Whatever this member helped to commit or elect, one of them did too. That leaves majorities that the silent member is still gathering, so
+ * the others put it in {@link Quarantine} before they report.
+ *
  * <p>A copy of a whole cluster has the same history as its original, and then commits other things. A report from a member
  * whose commits have parted from this one's doesn't count, so neither is admitted on the other's word.
  */
 final class Rejoin {
+    /** How many beats a member that could be done without is waited for. */
+    private static final int PATIENCE = 10;
+
     private final Env env;
     private final RaftLog ledger;
     private final Applier<?> applier;
     private final Peers peers;
-    private final Runnable onOutvoted;
+    private final Roster roster;
+    private final OwnFolder folder;
+    private final Quarantine quarantine;
     private final Set<String> doubted = new HashSet<>();
     private final Set<String> diverged = new HashSet<>();
     private final Map<String, PeerMessage.Report> reports = new HashMap<>();
     private final Set<String> excused = new HashSet<>();
     private long survey;
     private @Nullable LogPosition bar;
+    private int beatsWithMajority;
 
-    Rejoin(Env env, Recovery parts, Peers peers, Runnable onOutvoted) {
+    /** Those that surveys don't wait for. */
+    private List<String> passedOver = List.of();
+
+    /** Whether the others have yet to confirm their quarantine. */
+    private boolean announces;
+
+    Rejoin(Env env, Recovery parts, OwnFolder folder, Roster roster, Peers peers, Quarantine quarantine) {
         this.env = env;
         this.ledger = parts.ledger();
         this.applier = parts.applier();
-        this.onOutvoted = onOutvoted;
+        this.folder = folder;
+        this.roster = roster;
+        this.quarantine = quarantine;
         this.peers = peers;
         this.survey = env.random().nextLong();
     }
@@ -98,11 +118,38 @@ final class Rejoin {
     void ask() {
         if (!isCaughtUp()) {
             concludeIfAnswered();
-            awaited().forEach(name -> peers.ask(name, new PeerMessage.Survey(survey)));
+            passOverSilent();
+            PeerMessage request = new PeerMessage.Survey(survey, announces ? passedOver : null);
+            awaited().stream().filter(roster::counts).forEach(name -> peers.ask(name, request));
         }
     }
 
+    private void passOverSilent() {
+        beatsWithMajority = hasCompleteMajority() ? beatsWithMajority + 1 : 0;
+        if (beatsWithMajority > PATIENCE && !passedOver.containsAll(awaited())) {
+            passedOver = awaited();
+            announces = true;
+            quarantine.add(passedOver);
+            beginSurvey();
+        }
+    }
+
+    private boolean hasCompleteMajority() {
+        return roster.isMajority(reports.values().stream()
+                .filter(report -> report.standing() != null && report.standing().isComplete())
+                .count());
+    }
+
+    private void beginSurvey() {
+        reports.clear();
+        beatsWithMajority = 0;
+        survey = env.random().nextLong();
+    }
+
     void answer(String member, PeerMessage.Survey request) {
+        if (request.without() != null) {
+            quarantine.add(request.without());
+        }
         PeerMessage.Report report = ownReport(request.id());
         ledger.whenDurable(() -> peers.send(member, report));
     }
@@ -114,12 +161,16 @@ final class Rejoin {
         PeerMessage.Report own = ownReport(survey);
         if (!own.holds(report) && !report.holds(own)) {
             diverged.add(member);
-            if (2 * diverged.size() > peers.names().size() + 1) {
-                onOutvoted.run();
+            if (roster.isMajority(diverged.size())) {
+                folder.disown();
             }
         } else {
             diverged.remove(member);
             reports.put(member, report);
+            if (!isAdmitted() && report.standing() != null) {
+                // This disk may have forgotten them.
+                quarantine.add(report.standing().quarantined());
+            }
             concludeIfAnswered();
         }
     }
@@ -133,7 +184,11 @@ final class Rejoin {
                 reigns = reigns.after(entry);
             }
         }
-        return new PeerMessage.Report(id, ledger.term(), ledger.last(), reigns, applied);
+        PeerMessage.Standing standing =
+                roster.voters().size() > ClusterConfig.USUAL_VOTERS && ClusterVersion.spoken() >= 7
+                        ? new PeerMessage.Standing(!folder.isIncomplete(), quarantine.members())
+                        : null;
+        return new PeerMessage.Report(id, ledger.term(), ledger.last(), reigns, applied, standing);
     }
 
     /**
@@ -158,7 +213,8 @@ final class Rejoin {
     }
 
     private void concludeIfAnswered() {
-        if (!awaited().isEmpty() || (!isAdmitted() && discardIfBestLacksCommits())) {
+        boolean isAnswered = awaited().isEmpty() || (passedOver.containsAll(awaited()) && hasCompleteMajority());
+        if (!isAnswered || (!isAdmitted() && discardIfBestLacksCommits())) {
             return;
         }
         LogPosition best = reports.values().stream()
@@ -171,8 +227,8 @@ final class Rejoin {
         if (bar == null || best.isBehind(bar)) {
             bar = best;
         }
-        reports.clear();
-        survey = env.random().nextLong();
+        announces = false;
+        beginSurvey();
     }
 
     private void spendVote() {

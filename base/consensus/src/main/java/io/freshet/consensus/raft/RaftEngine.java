@@ -8,6 +8,7 @@ import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
+import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
@@ -153,6 +154,16 @@ public final class RaftEngine {
     /** Gives up the lead. */
     public void resign() {
         executor.execute(() -> node.toFollower(state.term()));
+    }
+
+    /** Stops leading or standing, if it does either, and then calls back. No vote or acknowledgement that it has been given counts after that. */
+    public void giveUpTerm(Runnable then) {
+        executor.execute(() -> {
+            if (state.role() == RaftRole.LEADER || state.role() == RaftRole.CANDIDATE) {
+                node.toFollower(state.term());
+            }
+            then.run();
+        });
     }
 
     /** How many entries of this leader's a follower is not known to have synced. */

@@ -1,5 +1,7 @@
 package io.freshet.runtime.admin;
 
+import io.freshet.core.ClusterVersion;
+import io.freshet.core.codec.Since;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.runtime.config.Membership;
@@ -11,6 +13,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,7 +34,12 @@ public final class MembershipRelay {
     private static final int SILENT_TICKS = 3;
     private static final int FAN_OUT = 8;
 
-    record Ping(long version) {}
+    /** @param membership that of a voter which has joined its group late. The founders' cluster files may all be from before that. */
+    record Ping(long version, @Since(7) @Nullable Membership membership) {
+        static Ping of(Env env) {
+            return new Ping(env.config().membership().version(), null);
+        }
+    }
 
     /** The membership, or null if the listener has it. */
     record News(@Nullable Membership membership) {
@@ -60,7 +68,8 @@ public final class MembershipRelay {
         env.network().serve(PROTOCOL, vine::accept);
         env.onMembership(() -> List.copyOf(vine.listenersVersions.keySet()).forEach(vine::tell));
         if (env.self().role().isVoter()) {
-            List<String> group = env.config().groupOf(env.self());
+            Set<String> group = new LinkedHashSet<>(env.config().groupOf(env.self()));
+            env.onMembership(() -> group.addAll(env.config().groupOf(env.self())));
             env.every(TICK, () -> group.forEach(vine::listenTo));
         }
         if (env.self().role() != Role.CONTROLLER) {
@@ -118,16 +127,14 @@ public final class MembershipRelay {
                     }
                 }
             };
-            env.network()
-                    .connect(node, PROTOCOL, listener)
-                    .send(new Ping(env.config().membership().version()));
+            env.network().connect(node, PROTOCOL, listener).send(Ping.of(env));
         }
     }
 
     /** Asks one node once, which is known to have a later membership than the tree has brought. */
     public static void fetchFrom(Env env, String node) {
         Link<Ping> link = env.network().connect(node, PROTOCOL, news -> news.tell(env));
-        link.send(new Ping(env.config().membership().version()));
+        link.send(Ping.of(env));
         env.schedule(TICK.multipliedBy(SILENT_TICKS), link::close);
     }
 
@@ -135,6 +142,7 @@ public final class MembershipRelay {
         return new Link.Listener<>() {
             @Override
             public void onMessage(Ping ping) {
+                new News(ping.membership()).tell(env);
                 listenersVersions.merge(link, ping.version(), Math::max);
                 tell(link);
             }
@@ -163,7 +171,13 @@ public final class MembershipRelay {
         Link<Ping> link = fellowVoters.get(voter);
         if ((link == null || !link.isOpen()) && !voter.equals(env.self().name())) {
             link = env.network().connect(voter, PROTOCOL, news -> news.tell(env));
-            link.send(new Ping(env.config().membership().version()));
+            Membership known = env.config().membership();
+            boolean isLate = ClusterVersion.spoken() >= 7
+                    && env.config()
+                            .find(voter)
+                            .filter(fellow -> fellow.joined() < env.self().joined())
+                            .isPresent();
+            link.send(new Ping(known.version(), isLate ? known : null));
             fellowVoters.put(voter, link);
         }
     }
@@ -190,7 +204,7 @@ public final class MembershipRelay {
             informant = env.network()
                     .connect(candidates.get(env.random().nextInt(candidates.size())), PROTOCOL, this::heard);
         }
-        informant.send(new Ping(env.config().membership().version()));
+        informant.send(Ping.of(env));
     }
 
     private void heard(News news) {

@@ -67,6 +67,11 @@ public record ClusterConfig(
     /** The file's name in a cluster's folder. */
     public static final String FILE_NAME = "cluster.json";
 
+    public static final int USUAL_VOTERS = 3;
+
+    /** A group of so many outlasts the loss of any two. */
+    public static final int MOST_VOTERS = 5;
+
     private static final int CAPTURED_REPLICAS = 2;
 
     /** Checks what a hand-written cluster file can get wrong. */
@@ -421,7 +426,8 @@ public record ClusterConfig(
         if (isBuiltIn(source)) {
             return namesWhere(node -> node.role() == Role.REPLICA && source.equals(node.source()));
         }
-        List<String> hosts = new ArrayList<>(captureNodes(source));
+        List<String> hosts = new ArrayList<>(
+                captureNodes(source).stream().limit(USUAL_VOTERS).toList());
         Collections.rotate(hosts, Math.floorDiv(source.hashCode(), Math.max(1, captureGroups())));
         return hosts.stream().limit(CAPTURED_REPLICAS).toList();
     }
@@ -434,6 +440,11 @@ public record ClusterConfig(
     /** The names of a store shard's voters. */
     public List<String> storeVoters(int shard) {
         return namesWhere(node -> node.role() == Role.STORE && node.shard() == shard);
+    }
+
+    /** How many voters each replicated group has. */
+    public int votersPerGroup() {
+        return names(Role.CONTROLLER).size();
     }
 
     /** The names of the voters in the same replicated group as this voter, itself included. */

@@ -95,7 +95,8 @@ public record Membership(
             require(
                     old != null
                             || node.role() != Role.CAPTURE
-                            || nodes.stream().noneMatch(member -> member.role() == Role.CAPTURE),
+                            || nodes.stream().noneMatch(member -> member.role() == Role.CAPTURE)
+                            || nodes.stream().anyMatch(member -> member.group().equals(node.group())),
                     "a cluster keeps the capture groups that it was made with, so " + node.name() + " can't join");
             next.put(node.name(), node.withStanding(old == null ? epoch + 1 : old.joined(), false));
         }
@@ -204,7 +205,7 @@ public record Membership(
         }
     }
 
-    /** A replicated group's members never change, so its voters join, drain and leave together. */
+    /** A replicated group's voters join, drain and leave together, except that three may become five. */
     private void requireWholeGroups(List<NodeSpec> after) {
         Map<String, List<NodeSpec>> groups = byGroup(after);
         byGroup(nodes).forEach((group, members) -> {
@@ -213,7 +214,16 @@ public record Membership(
             long active = kept.stream().filter(node -> !node.draining()).count();
             if (first.role().isVoter()) {
                 boolean same = names(kept).equals(names(members)) && (active == 0 || active == kept.size());
-                require(same || kept.isEmpty(), "the voters of " + group + " join and leave only all together");
+                boolean grows = members.size() == ClusterConfig.USUAL_VOTERS
+                        && kept.size() == ClusterConfig.MOST_VOTERS
+                        && active == kept.size()
+                        && names(kept).containsAll(names(members));
+                require(
+                        same || grows || kept.isEmpty(),
+                        "the voters of " + group + " join and leave only all together");
+                require(
+                        !grows || spokenVersion() >= 7,
+                        "five voters need cluster version 7: run freshet versions --raise");
             }
             require(
                     active > 0 || mayLeave(first, after),

@@ -8,6 +8,7 @@ import io.freshet.bench.measure.NodeProcess;
 import io.freshet.bench.wire.Endpoint;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -55,8 +56,15 @@ public interface Cluster {
     /** Gives what the nodes have counted since it was last asked. A node that was killed in between takes its counts with it. */
     Supplier<Insides> insides();
 
-    /** Kills a node, and returns when it has been started again, that many seconds later, and has caught up. */
-    void kill(String node, int secondsDown) throws IOException;
+    /** Kills nodes at once, and returns when they have been started again, that many seconds later, and have caught up. */
+    void kill(List<String> nodes, int secondsDown) throws IOException;
+
+    default void kill(String node, int secondsDown) throws IOException {
+        kill(List.of(node), secondsDown);
+    }
+
+    /** Gives each replicated group five voters, unless it has them, and returns the groups when all have caught up. */
+    Collection<List<String>> growToFiveVoters(Consumer<String> progress) throws IOException;
 
     /** Kills every node at once, runs {@code whenDead}, and has them all started again. It doesn't wait for them. */
     void killAll(Runnable whenDead) throws IOException;

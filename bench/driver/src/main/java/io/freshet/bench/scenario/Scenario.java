@@ -33,6 +33,8 @@ public enum Scenario {
     THREE_FAILURES,
     HOT_ROW,
     NODE_LOSS,
+    /** Every replicated group gets five voters, and then all lose two at once. */
+    TWO_VOTERS,
     /** The leaders, a replica of each source and a lease's holder take 500 ms to sync. */
     SLOW_DISK,
     /** The same nodes have a tenth of their CPU. */
@@ -177,6 +179,7 @@ public enum Scenario {
             case LIVE_CHANGES -> DefinitionScripts.play(stage, DefinitionScripts::liveChanges);
             case MERGE -> DefinitionScripts.play(stage, DefinitionScripts::merge);
             case NODE_LOSS -> Scripts.nodeLoss(stage);
+            case TWO_VOTERS -> Scripts.twoVoters(stage);
             case SLOW_DISK -> SickScripts.slowDisk(stage);
             case SLOW_CPU -> SickScripts.slowCpu(stage);
             case PACKET_LOSS -> SickScripts.packetLoss(stage);

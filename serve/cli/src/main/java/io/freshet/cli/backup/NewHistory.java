@@ -79,7 +79,8 @@ public final class NewHistory {
                 old.shards(),
                 old.workers(),
                 old.gateways(),
-                Objects.requireNonNullElse(port, old.port()));
+                Objects.requireNonNullElse(port, old.port()),
+                old.voters());
     }
 
     /** Makes the cluster in a new folder of this machine, and leaves it running. */

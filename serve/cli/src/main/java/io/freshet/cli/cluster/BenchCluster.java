@@ -21,6 +21,7 @@ import io.freshet.consensus.member.Member;
 import io.freshet.runtime.admin.Ailment;
 import io.freshet.runtime.admin.Readings;
 import io.freshet.runtime.config.Blueprint;
+import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
@@ -29,6 +30,7 @@ import io.freshet.runtime.roll.Heard;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -165,16 +167,30 @@ public final class BenchCluster implements Cluster, AutoCloseable {
     }
 
     @Override
-    public void kill(String node, int secondsDown) throws IOException {
-        Map<String, Long> earlier = admin.client().starts(List.of(node));
+    public void kill(List<String> nodes, int secondsDown) throws IOException {
+        Map<String, Long> earlier = admin.client().starts(nodes);
         if (isHere()) {
-            cluster.processes().kill(List.of(node));
+            cluster.processes().kill(nodes);
             LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(secondsDown));
-            cluster.start(node);
+            cluster.with(admin.config()).startStopped(nodes);
         } else {
-            admin.client().crash(List.of(node), secondsDown);
+            admin.client().crash(nodes, secondsDown);
         }
-        awaitReturn(List.of(node), earlier);
+        awaitReturn(nodes, earlier);
+    }
+
+    @Override
+    public Collection<List<String>> growToFiveVoters(Consumer<String> progress) throws IOException {
+        try (Steering steering = new Steering(cluster, progress)) {
+            steering.apply(Placer.layoutOf(steering.refresh()).withVoters(ClusterConfig.MOST_VOTERS));
+            ClusterConfig grown = steering.refresh();
+            admin.env().current().adopt(grown.membership());
+            return grown.nodes().stream()
+                    .filter(node -> node.role().isVoter())
+                    .map(grown::groupOf)
+                    .distinct()
+                    .toList();
+        }
     }
 
     @Override

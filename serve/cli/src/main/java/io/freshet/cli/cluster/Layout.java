@@ -4,6 +4,7 @@ import static io.freshet.cli.CommandException.require;
 
 import io.freshet.bench.data.Workload;
 import io.freshet.plan.SourceDef;
+import io.freshet.runtime.config.Blueprint;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param port the first gateway's SQL port, and the first of the cluster's ports
  */
-public record Layout(List<String> sources, int shards, int workers, int gateways, int port, int captureGroups) {
+public record Layout(
+        List<String> sources, int shards, int workers, int gateways, int port, int captureGroups, int voters) {
     public static final int DEFAULT_PORT = 6543;
     public static final int USUAL_GATEWAYS = 2;
 
@@ -25,7 +27,6 @@ public record Layout(List<String> sources, int shards, int workers, int gateways
     private static final String LOOPBACK = "127.0.0.1";
 
     private static final int MOST_CAPTURE_GROUPS = 64;
-    private static final int VOTERS = 3;
     private static final int REPLICAS = 2;
 
     public Layout {
@@ -33,13 +34,17 @@ public record Layout(List<String> sources, int shards, int workers, int gateways
         require(workers >= 1, "a cluster needs at least one worker");
         sources = sources.stream().sorted().toList();
         requireCaptureGroups(captureGroups);
-        long ports = portCount(sources.size(), shards + captureGroups, workers, gateways);
+        Blueprint.checkVoters(voters);
+        long ports = (long) sources.size() * (voters + REPLICAS)
+                + voters * (1L + shards + captureGroups)
+                + workers
+                + 3L * gateways;
         require(ports <= MAX_PORTS, "that many nodes need " + ports + " ports, and a local cluster has " + MAX_PORTS);
         require(port >= 1 && port + ports <= 65536, "the port must be from 1 to " + (65536 - ports));
     }
 
     public Layout(List<String> sources, int shards, int workers, int gateways, int port) {
-        this(sources, shards, workers, gateways, port, 1);
+        this(sources, shards, workers, gateways, port, 1, ClusterConfig.USUAL_VOTERS);
     }
 
     public static void requireCaptureGroups(int count) {
@@ -82,7 +87,10 @@ public record Layout(List<String> sources, int shards, int workers, int gateways
                 config.names(Role.WORKER).size(),
                 gateways.size(),
                 config.node(gateways.getFirst()).sqlPort(),
-                Math.max(1, config.captureGroups()));
+                Math.max(1, config.captureGroups()),
+                config.votersPerGroup() == ClusterConfig.MOST_VOTERS
+                        ? ClusterConfig.MOST_VOTERS
+                        : ClusterConfig.USUAL_VOTERS);
     }
 
     /** This layout with the choices that aren't null. */
@@ -93,15 +101,20 @@ public record Layout(List<String> sources, int shards, int workers, int gateways
                 newWorkers == null ? workers : newWorkers,
                 gateways,
                 newPort == null ? port : newPort,
-                captureGroups);
+                captureGroups,
+                voters);
     }
 
     public Layout withGateways(int count) {
-        return new Layout(sources, shards, workers, count, port, captureGroups);
+        return new Layout(sources, shards, workers, count, port, captureGroups, voters);
     }
 
     public Layout withCaptureGroups(@Nullable Integer count) {
-        return new Layout(sources, shards, workers, gateways, port, count == null ? captureGroups : count);
+        return new Layout(sources, shards, workers, gateways, port, count == null ? captureGroups : count, voters);
+    }
+
+    public Layout withVoters(@Nullable Integer count) {
+        return new Layout(sources, shards, workers, gateways, port, captureGroups, count == null ? voters : count);
     }
 
     /** The gateways' SQL and HTTP ports come first, so that the second gateway's are at P+2 and P+3. */
@@ -109,18 +122,18 @@ public record Layout(List<String> sources, int shards, int workers, int gateways
         List<NodeSpec> nodes = new ArrayList<>();
         int first = port + 2 * gateways;
         for (String source : sources) {
-            for (int n = 1; n <= VOTERS; n++) {
+            for (int n = 1; n <= voters; n++) {
                 nodes.add(NodeSpec.sourceVoter(source, n, LOOPBACK, first + nodes.size()));
             }
             for (int n = 1; n <= REPLICAS; n++) {
                 nodes.add(NodeSpec.replica(source, n, LOOPBACK, first + nodes.size()));
             }
         }
-        for (int n = 1; n <= VOTERS; n++) {
+        for (int n = 1; n <= voters; n++) {
             nodes.add(NodeSpec.controller(n, LOOPBACK, first + nodes.size()));
         }
         for (int shard = 1; shard <= shards; shard++) {
-            for (int n = 1; n <= VOTERS; n++) {
+            for (int n = 1; n <= voters; n++) {
                 nodes.add(NodeSpec.store(shard, n, LOOPBACK, first + nodes.size()));
             }
         }
@@ -131,7 +144,7 @@ public record Layout(List<String> sources, int shards, int workers, int gateways
             nodes.add(NodeSpec.gateway(n, LOOPBACK, first + nodes.size(), port + 2 * n - 2, port + 2 * n - 1));
         }
         for (int group = 1; group <= captureGroups; group++) {
-            for (int n = 1; n <= VOTERS; n++) {
+            for (int n = 1; n <= voters; n++) {
                 nodes.add(NodeSpec.capture(group, n, LOOPBACK, first + nodes.size()));
             }
         }
@@ -142,10 +155,7 @@ public record Layout(List<String> sources, int shards, int workers, int gateways
     @Override
     public String toString() {
         return "--sources " + (sources.isEmpty() ? "''" : String.join(",", sources)) + " --workers " + workers
-                + " --port " + port + (captureGroups == 1 ? "" : " --capture-groups " + captureGroups);
-    }
-
-    private static long portCount(int sources, int shardsAndCaptureGroups, long workers, int gateways) {
-        return (long) sources * (VOTERS + REPLICAS) + VOTERS * (1L + shardsAndCaptureGroups) + workers + 3L * gateways;
+                + " --port " + port + (captureGroups == 1 ? "" : " --capture-groups " + captureGroups)
+                + (voters == ClusterConfig.USUAL_VOTERS ? "" : " --voters " + voters);
     }
 }

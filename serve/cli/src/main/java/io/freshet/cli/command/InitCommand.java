@@ -51,8 +51,7 @@ final class InitCommand extends ClusterCommand {
     @Option(
             names = "--capture-groups",
             paramLabel = "N",
-            description =
-                    "Spread the followed sources over N groups of three capture nodes. It can't be changed later.")
+            description = "Spread the followed sources over N groups of capture nodes. It can't be changed later.")
     private int captureGroups = 1;
 
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A cluster setting, such as standbys=0.")

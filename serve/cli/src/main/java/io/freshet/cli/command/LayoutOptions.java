@@ -12,6 +12,13 @@ import picocli.CommandLine.Option;
 
 /** The options of every command that makes a cluster. */
 final class LayoutOptions {
+    static final String VOTERS =
+            "How many voters each replicated group has: 3, or 5 to outlast two failures at once. It can be raised later.";
+
+    @Option(names = "--voters", paramLabel = "N", description = VOTERS)
+    @Nullable
+    Integer voters;
+
     @Option(names = "--workers", paramLabel = "N", description = "How many workers. The default suits this machine.")
     @Nullable
     Integer workers;
@@ -26,8 +33,7 @@ final class LayoutOptions {
     @Option(
             names = "--capture-groups",
             paramLabel = "N",
-            description =
-                    "Spread the followed sources over N groups of three capture nodes. It can't be changed later.")
+            description = "Spread the followed sources over N groups of capture nodes. It can't be changed later.")
     @Nullable
     Integer captureGroups;
 
@@ -35,7 +41,9 @@ final class LayoutOptions {
     Map<String, String> settings = new LinkedHashMap<>();
 
     Layout layout(@Nullable List<String> sources) {
-        return Layout.suiting(Machine.current(), sources, workers, port).withCaptureGroups(captureGroups);
+        return Layout.suiting(Machine.current(), sources, workers, port)
+                .withCaptureGroups(captureGroups)
+                .withVoters(voters);
     }
 
     /** A new cluster's file, with a secret and a password of its own. */

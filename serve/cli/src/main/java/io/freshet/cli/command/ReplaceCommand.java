@@ -110,7 +110,7 @@ final class ReplaceCommand extends ClusterCommand {
         }
         // It counts as a move even to the same address, since the other voters may remember a later one.
         long moves = admin.config().groupOf(heir).stream()
-                .filter(voter -> !voter.equals(heir.name()))
+                .filter(voter -> !voter.equals(heir.name()) && answering.containsKey(voter))
                 .mapToLong(admin::movesKnownTo)
                 .max()
                 .orElse(0);
@@ -137,10 +137,12 @@ final class ReplaceCommand extends ClusterCommand {
         if (lost.role().isVoter()) {
             List<String> group = config.groupOf(lost);
             require(group.size() > 1, name + " has the only copy of its data");
-            for (String voter : group) {
-                require(
-                        voter.equals(name) || answering.containsKey(voter),
-                        voter + " is not answering either, and the new " + name + " needs it: start it first");
+            List<String> silent = group.stream()
+                    .filter(voter -> !voter.equals(name) && !answering.containsKey(voter))
+                    .toList();
+            if (!silent.isEmpty() && 2 * (group.size() - 1 - silent.size()) <= group.size()) {
+                throw new CommandException(silent.getFirst() + " is not answering either, and the new " + name
+                        + " needs it: start it first");
             }
         }
     }
@@ -153,7 +155,12 @@ final class ReplaceCommand extends ClusterCommand {
         List<String> others = admin.config().groupOf(lost).stream()
                 .filter(voter -> !voter.equals(name))
                 .toList();
-        Supplier<Optional<String>> obstacle = () -> Readiness.whyNotReady(others, admin.statuses());
+        Supplier<Optional<String>> obstacle = () -> {
+            Map<String, NodeStatus> statuses = admin.statuses();
+            List<String> answering =
+                    others.stream().filter(statuses::containsKey).toList();
+            return Readiness.whyNotReady(2 * answering.size() > others.size() + 1 ? answering : others, statuses);
+        };
         if (!Poll.until(() -> obstacle.get().isEmpty(), ELECTION)) {
             obstacle.get().ifPresent(reason -> {
                 throw new CommandException(

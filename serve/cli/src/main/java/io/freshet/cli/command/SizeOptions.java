@@ -14,18 +14,19 @@ final class SizeOptions {
     @Option(names = "--gateways", paramLabel = "N", description = "How many gateways.")
     private @Nullable Integer gateways;
 
-    @Option(
-            names = "--shards",
-            paramLabel = "N",
-            description = "How many shards of the view store, of three voters each.")
+    @Option(names = "--shards", paramLabel = "N", description = "How many shards of the view store.")
     private @Nullable Integer shards;
 
     @Option(names = "--replicas", paramLabel = "N", description = "How many replicas each source has.")
     private @Nullable Integer replicas;
 
+    @Option(names = "--voters", paramLabel = "N", description = LayoutOptions.VOTERS)
+    private @Nullable Integer voters;
+
     /** Who asks only for other kinds of node doesn't want a drained replica back. */
     Placer.Replicas replicas() {
-        boolean onlyOthers = replicas == null && (workers != null || gateways != null || shards != null);
+        boolean onlyOthers =
+                replicas == null && (workers != null || gateways != null || shards != null || voters != null);
         return onlyOthers ? Placer.Replicas.AS_THEY_ARE : Placer.Replicas.EVEN;
     }
 
@@ -38,6 +39,7 @@ final class SizeOptions {
                 Objects.requireNonNullElse(shards, usual.shards()),
                 Objects.requireNonNullElse(workers, usual.workers()),
                 Objects.requireNonNullElse(gateways, usual.gateways()),
-                usual.port());
+                usual.port(),
+                voters == null ? usual.voters() : voters);
     }
 }

@@ -79,6 +79,7 @@ final class UpCommand extends ClusterCommand {
         CommandException.require(
                 layout.choosing(isAsFounded(cluster.config()) ? null : sources, options.workers, options.port)
                         .withCaptureGroups(options.captureGroups)
+                        .withVoters(options.voters)
                         .equals(layout),
                 dir + " holds a cluster made with " + layout + ": leave those options out, or use another folder");
         boolean faults = allowFaults || (cluster.isRunning() && cluster.config().allowFaults());

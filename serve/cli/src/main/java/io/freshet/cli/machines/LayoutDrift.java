@@ -45,7 +45,8 @@ public final class LayoutDrift {
                 follow(written.shards(), before.shards(), after.shards()),
                 follow(written.workers(), before.workers(), after.workers()),
                 follow(written.gateways(), before.gateways(), after.gateways()),
-                written.port()));
+                written.port(),
+                file.votersPerGroup() == next.votersPerGroup() ? written.voters() : null));
     }
 
     /**

@@ -29,7 +29,6 @@ import java.util.stream.Stream;
  * fewer. Otherwise each goes to the machine with the least to do.
  */
 public final class Placer {
-    private static final int VOTERS = 3;
     private static final int LEAST_REPLICAS = 2;
     private static final String NOWHERE = "";
 
@@ -37,6 +36,7 @@ public final class Placer {
     static final int FIRST_NODE_PORT = 10;
 
     private final Blueprint layout;
+    private final int voters;
     private final Map<String, Seat> seats = new LinkedHashMap<>();
     private final Map<String, Integer> alikeInZone = new HashMap<>();
     private final List<NodeSpec> members;
@@ -68,6 +68,11 @@ public final class Placer {
     private Placer(Blueprint layout, List<NodeSpec> members) {
         this.layout = layout;
         this.members = members;
+        long present =
+                members.stream().filter(node -> node.role() == Role.CONTROLLER).count();
+        int usual = present == ClusterConfig.MOST_VOTERS ? ClusterConfig.MOST_VOTERS : ClusterConfig.USUAL_VOTERS;
+        this.voters = Objects.requireNonNullElse(layout.voters(), usual);
+        require(voters >= usual, "a group can't go back from five voters to three");
         Host.of(layout.machines()).forEach(host -> seats.put(host.name(), new Seat(host)));
         members.forEach(this::account);
     }
@@ -80,13 +85,7 @@ public final class Placer {
     /** The same, with at least so many groups of capture nodes. */
     public static List<NodeSpec> found(Blueprint layout, List<NodeSpec> listed, int captureGroups) {
         Placer placer = new Placer(layout, listed);
-        for (String source : layout.sources()) {
-            placer.addVoters(number -> NodeSpec.sourceVoter(source, number, NOWHERE, 1));
-        }
-        placer.addVoters(number -> NodeSpec.controller(number, NOWHERE, 1));
-        IntStream.rangeClosed(1, captureGroups)
-                .forEach(group -> placer.addVoters(number -> NodeSpec.capture(group, number, NOWHERE, 1)));
-
+        placer.addVotersBesideStores(layout.sources(), captureGroups);
         ShardMap.shardsOf(listed).forEach(placer::addShard);
         placer.resize(Replicas.EVEN);
         require(placer.draining.isEmpty(), "the layout has no room for " + String.join(", ", placer.draining));
@@ -111,7 +110,21 @@ public final class Placer {
                     node.name() + " is on " + node.host()
                             + ", which the layout lacks: move it with freshet replace first");
         }
+        boolean grows = layout.voters() != null
+                && config.nodes().stream()
+                        .anyMatch(node -> node.role().isVoter()
+                                && config.groupOf(node).size() < placer.voters
+                                && placer.voters == ClusterConfig.MOST_VOTERS);
+        if (grows) {
+            placer.addVotersBesideStores(placer.sourcesWithVoters(), config.captureGroups());
+        }
         placer.resize(replicas);
+        if (grows) {
+            ShardMap.shardsOf(config.active(Role.STORE).stream()
+                            .filter(node -> !placer.draining.contains(node.name()))
+                            .toList())
+                    .forEach(placer::addShard);
+        }
         return new Membership.Change(placer.joining, placer.draining, List.of(), 0, 0, null);
     }
 
@@ -155,7 +168,17 @@ public final class Placer {
                 counts.gateways(),
                 written != null
                         ? written.port()
-                        : gateways.stream().mapToInt(NodeSpec::sqlPort).min().orElse(1));
+                        : gateways.stream().mapToInt(NodeSpec::sqlPort).min().orElse(1),
+                config.votersPerGroup() == ClusterConfig.MOST_VOTERS ? ClusterConfig.MOST_VOTERS : null);
+    }
+
+    private void addVotersBesideStores(List<String> sources, int captureGroups) {
+        for (String source : sources) {
+            addVoters(number -> NodeSpec.sourceVoter(source, number, NOWHERE, 1));
+        }
+        addVoters(number -> NodeSpec.controller(number, NOWHERE, 1));
+        IntStream.rangeClosed(1, captureGroups)
+                .forEach(group -> addVoters(number -> NodeSpec.capture(group, number, NOWHERE, 1)));
     }
 
     private void resize(Replicas replicas) {
@@ -187,13 +210,13 @@ public final class Placer {
         int kept = 0;
         List<Integer> shards = ShardMap.shardsOf(members);
         for (int shard : shards) {
-            List<NodeSpec> voters = members.stream()
+            List<NodeSpec> own = members.stream()
                     .filter(node -> node.role() == Role.STORE && node.shard() == shard && !node.draining())
                     .toList();
-            if (!voters.isEmpty() && kept < layout.shards() && voters.stream().allMatch(this::mayStay)) {
+            if (!own.isEmpty() && kept < layout.shards() && own.stream().allMatch(this::mayStay)) {
                 kept++;
             } else {
-                voters.forEach(voter -> draining.add(voter.name()));
+                own.forEach(voter -> draining.add(voter.name()));
             }
         }
         int last = shards.isEmpty() ? 0 : shards.getLast();
@@ -227,7 +250,7 @@ public final class Placer {
     }
 
     private void addVoters(IntFunction<NodeSpec> voter) {
-        IntStream.rangeClosed(1, VOTERS).mapToObj(voter).forEach(this::addIfNew);
+        IntStream.rangeClosed(1, voters).mapToObj(voter).forEach(this::addIfNew);
     }
 
     private boolean addIfNew(NodeSpec node) {

@@ -18,6 +18,7 @@ import io.freshet.plan.TableDef;
 import io.freshet.plan.Write;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
+import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.FaultInjector;
 import io.freshet.sim.SimClusters;
@@ -30,6 +31,7 @@ import io.freshet.source.SourceWriter;
 import io.freshet.source.TransactionResult;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -37,7 +39,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The search for moments of many built-in sources that pause, judged by what their writers saw. It takes {@code -Dsimulation.seeds=M}. */
+/** The search for moments of many built-in sources that pause, judged by what their writers and primaries saw. It takes {@code -Dsimulation.seeds=M}. */
 class ManySourcesSimulationTest {
     /** What logging a moment takes. */
     private static final Duration LOGGING = ofMillis(2);
@@ -89,6 +91,10 @@ class ManySourcesSimulationTest {
         final List<String> names;
         final List<Logged> logged = new ArrayList<>();
         private final Map<String, NavigableMap<Long, Saved>> saved = new TreeMap<>();
+
+        /** For each source, when any primary was first found to have acknowledged each position. */
+        private final Map<String, NavigableMap<Long, Duration>> heads = new TreeMap<>();
+
         private final MomentLog log = new MomentLog();
         private MomentFinder finder;
         private long keys;
@@ -98,6 +104,11 @@ class ManySourcesSimulationTest {
             sim = new Simulation(seed, SimClusters.of(names, 0, 0, 0));
             sim.setEventSpacing(Duration.ofNanos(10));
             sim.config().names(Role.SOURCE).forEach(name -> sim.node(name).start(SourceVoterNode::start));
+            names.forEach(name -> heads.put(name, new TreeMap<>(Map.of(0L, Duration.ZERO))));
+            sim.runTurnsThrough((loop, turn) -> {
+                turn.run();
+                noteHead(loop.substring(0, Math.max(0, loop.indexOf('/'))));
+            });
             sim.node("controller-2").start(VoterClocks::new);
             sim.node("controller-3").start(VoterClocks::new);
             finder = sim.node("controller-1").start(this::search);
@@ -109,6 +120,30 @@ class ManySourcesSimulationTest {
                 Write insert = new Write.Insert(table, List.of(List.of(new Expr.Param(0, SqlType.INT8))));
                 write(clients, SourceWriter.connect(clients, name), insert);
             }
+        }
+
+        private void noteHead(String node) {
+            NavigableMap<Long, Duration> known = heads.get(node.substring(0, Math.max(0, node.indexOf('-'))));
+            if (known != null && sim.node(node).isRunning() && !logged.isEmpty()) {
+                NodeStatus status = sim.node(node).instance(Node.class).status();
+                if (status.leader() && status.position() > known.lastKey()) {
+                    known.put(status.position(), sim.elapsed());
+                }
+            }
+        }
+
+        /** At one instant, each of its positions was its primary's latest. */
+        private void checkInstant(Logged entry) {
+            Duration from = Duration.ZERO;
+            Duration until = sim.elapsed();
+            for (String source : entry.frontier.sources()) {
+                long position = entry.frontier.position(source);
+                Duration reached = heads.get(source).ceilingEntry(position).getValue();
+                Map.Entry<Long, Duration> passed = heads.get(source).higherEntry(position);
+                from = Collections.max(List.of(from, reached));
+                until = passed == null ? until : Collections.min(List.of(until, passed.getValue()));
+            }
+            assertThat(from).as("the instant of %s", entry).isLessThanOrEqualTo(until);
         }
 
         private MomentFinder search(Env env) {
@@ -162,6 +197,7 @@ class ManySourcesSimulationTest {
         /** None holds a commit that was sent after one that it lacks was acknowledged, and any two are ordered where they overlap. */
         void checkMoments() {
             for (Logged entry : logged) {
+                checkInstant(entry);
                 Duration lastSent = Duration.ZERO;
                 Duration firstLacked = sim.elapsed();
                 for (String source : entry.frontier.sources()) {

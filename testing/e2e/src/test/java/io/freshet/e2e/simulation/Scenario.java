@@ -185,6 +185,11 @@ final class Scenario {
         auditor = sim.tool("auditor");
     }
 
+    /** A command asks for the membership as it starts. The tool that the checks go through has started long before. */
+    void tellAuditor(Membership membership) {
+        auditor.current().adopt(membership);
+    }
+
     /** Runs a test's own clients on every gateway, now and after each restart. */
     void addClients(Consumer<Clients> start) {
         moreClients = start;

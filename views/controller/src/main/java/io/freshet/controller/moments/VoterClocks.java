@@ -8,8 +8,10 @@ import io.freshet.runtime.net.Outcome;
 import io.freshet.runtime.net.Protocol;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,7 @@ public final class VoterClocks {
     private final TickClock ticks;
     private final MachineClocks machines;
     private final List<Peer> peers = new ArrayList<>();
+    private final Set<String> met = new HashSet<>();
     private final long startedNanos;
     private long sleptMicros;
 
@@ -53,8 +56,13 @@ public final class VoterClocks {
                         ticks.isSet() ? ticks.micros() : null,
                         ticks.recalledMicros(),
                         ticks.guessedUpToMicros())));
+        meetVoters();
+        env.onMembership(this::meetVoters);
+    }
+
+    private void meetVoters() {
         for (String voter : env.config().names(Role.CONTROLLER)) {
-            if (!voter.equals(env.self().name())) {
+            if (!voter.equals(env.self().name()) && met.add(voter)) {
                 Peer peer = new Peer(new CallClient<>(env, voter, PROTOCOL));
                 peers.add(peer);
                 peer.ask();
