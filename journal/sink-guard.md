@@ -70,3 +70,18 @@ A reload under `session_replication_role` beside a running sink whose role doesn
 | `transaction_timeout` ended every load | It is switched off after the login, from PostgreSQL 17 on | |
 | A key of 3 kB didn't fit the index | A load replaces the sink's own index by one of hashes | Hashes from the start, which leave readers no index. `hash_record_extended`, which gives 1 and -1 the same hash under every seed. |
 | A refused sink changed gateways every 10 s, and tried each second | It rests a quarter of the time that it has been refused, up to 10 s, and moves after 5 minutes | Never moving: `pg_hba.conf` may admit only one gateway. |
+
+## Do the tests fail without the fixes?
+
+The tests can't be built against the code from before, so each fix was switched off in today's instead.
+
+| Switched off | The test that then failed |
+| --- | --- |
+| The guard | `refusesOthersEditsUntilItIsDropped` |
+| One statement for a table that a key refers to | `movesRowsOutOfACascadeWhileOthersTradeAUniqueValue` |
+| The refusal of two sinks with a key between them | `refusesAForeignKeyToOrFromAnotherSinksTable` |
+| No `transaction_timeout` | `isNotBoundByItsRolesTimeouts` |
+| Writing aborted keys again | `aConsumerThatReadsAbortedRecordsEndsOnTheViewsValues`, in two of its three cases |
+| A shorter timeout for a strict broker | `takesAShorterTimeoutForItsTransactions` |
+
+The last five were off in one build. The limit on writes to a lost machine was not tried.
