@@ -27,13 +27,14 @@ final class DatabaseOptions implements AutoCloseable {
     };
 
     private static final String[] MYSQL_OPTIONS = {
-        "--sync-binlog=1",
-        "--innodb-flush-log-at-trx-commit=1",
         "--innodb-doublewrite=ON",
         "--max-connections=400",
         "--innodb-buffer-pool-size=1G",
         "--innodb-redo-log-capacity=512M"
     };
+
+    /** For the primary alone. Like PostgreSQL's standby, the replica syncs no commit by itself, or its four appliers would fall behind. */
+    private static final List<String> SYNCING = List.of("--sync-binlog=1", "--innodb-flush-log-at-trx-commit=1");
 
     @Option(
             names = "--mysql",
@@ -104,7 +105,10 @@ final class DatabaseOptions implements AutoCloseable {
     private Primary start(Source source) {
         try {
             if (mysql && source == Source.CARRIERS) {
-                startedMysql.add(MysqlServer.primary(9, MYSQL_OPTIONS));
+                startedMysql.add(MysqlServer.primary(
+                        9,
+                        Stream.concat(Stream.of(MYSQL_OPTIONS), SYNCING.stream())
+                                .toArray(String[]::new)));
                 startedMysql.add(new MysqlServer(9, MYSQL_OPTIONS));
                 return new MysqlPrimary(source, startedMysql.getFirst(), startedMysql.getLast());
             }

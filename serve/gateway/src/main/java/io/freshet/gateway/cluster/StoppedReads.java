@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Fails one loop's reads of views that are stopped at a limit and have nothing to show, which could wait for ever. */
+/** Fails one loop's reads of views that are stopped at a limit and have nothing to show, and those at a moment that a frozen view will never reach. They could wait for ever. */
 public final class StoppedReads {
     private static final Duration PERIOD = Duration.ofMillis(500);
 
@@ -33,10 +33,12 @@ public final class StoppedReads {
         final ViewDef view;
         private final CompletableFuture<?> read;
         private final @Nullable Frontier moment;
+        private final boolean isPatient;
         private boolean wasStopped;
         private int stops;
 
-        Waiting(ViewDef view, @Nullable Frontier moment, CompletableFuture<?> read) {
+        Waiting(ViewDef view, @Nullable Frontier moment, boolean isPatient, CompletableFuture<?> read) {
+            this.isPatient = isPatient;
             this.view = view;
             this.moment = moment;
             this.read = read;
@@ -51,7 +53,20 @@ public final class StoppedReads {
 
         /** Only the second stop ends a try that began after the read, and so knew of all that its moment holds. */
         boolean givesUpAt(Moment published) {
-            return moment != null && stops > 1 && !published.frontier().covers(moment);
+            return !isPatient && stops > 1 && isBeyond(published);
+        }
+
+        /** The view's next definition counts only at later moments. */
+        void failIfFrozenShort(@Nullable ViewStatus status) {
+            if (status != null && status.frozen() && isBeyond(status.published())) {
+                read.completeExceptionally(new SqlException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "a table of view \"" + view.name() + "\" was being copied at this transaction's moment"));
+            }
+        }
+
+        private boolean isBeyond(@Nullable Moment published) {
+            return moment != null && (published == null || !published.frontier().covers(moment));
         }
 
         void fail(ViewDef present, String breakage) {
@@ -67,17 +82,19 @@ public final class StoppedReads {
 
     /** Returns the read, which must complete on the loop, and fails it if its view turns out to be such a one. */
     public <T> CompletableFuture<T> watch(ViewDef view, CompletableFuture<T> read) {
-        return watch(view, null, read);
+        return watch(view, null, false, read);
     }
 
     /**
      * Likewise, and also fails it if the view is tried again and stops short of the read's moment.
      *
-     * @param moment null if the read has none, or if {@code freshet.min_frontier} tells it to wait however long it takes
+     * @param moment null if the read has none
+     * @param isPatient whether {@code freshet.min_frontier} tells it to wait however long it takes
      */
-    public <T> CompletableFuture<T> watch(ViewDef view, @Nullable Frontier moment, CompletableFuture<T> read) {
+    public <T> CompletableFuture<T> watch(
+            ViewDef view, @Nullable Frontier moment, boolean isPatient, CompletableFuture<T> read) {
         long number = reads++;
-        waiting.put(number, new Waiting(view, moment, read));
+        waiting.put(number, new Waiting(view, moment, isPatient, read));
         Futures.onDone(read, () -> waiting.remove(number));
         if (!isLooking) {
             lookAgain();
@@ -95,7 +112,8 @@ public final class StoppedReads {
     }
 
     private void look() {
-        if (waiting.values().stream().anyMatch(each -> breakage(present(each.view)) != null)) {
+        if (waiting.values().stream()
+                .anyMatch(each -> breakage(present(each.view)) != null || isPinnedAndFrozen(each))) {
             var _ = cluster.mirror().statuses().thenAcceptAsync(this::judge, cluster.env());
         } else {
             judge(Map.of());
@@ -105,6 +123,7 @@ public final class StoppedReads {
     private void judge(Map<Long, ViewStatus> statuses) {
         Set<Long> blank = new HashSet<>();
         for (Waiting each : List.copyOf(waiting.values())) {
+            each.failIfFrozenShort(statuses.get(each.view.id()));
             ViewDef view = present(each.view);
             String breakage = breakage(view);
             each.notice(breakage != null);
@@ -125,6 +144,10 @@ public final class StoppedReads {
         }
         suspects = blank;
         lookAgain();
+    }
+
+    private boolean isPinnedAndFrozen(Waiting read) {
+        return read.moment != null && cluster.catalog().replacements().isFrozen(read.view.id());
     }
 
     private ViewDef present(ViewDef view) {

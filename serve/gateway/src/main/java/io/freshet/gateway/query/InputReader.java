@@ -564,9 +564,8 @@ final class InputReader {
                 .thenCompose(filter -> cluster.stoppedReads()
                         .watch(
                                 input.view(),
-                                at == null || isToldToWait(input.view())
-                                        ? null
-                                        : at.moment().frontier(),
+                                at == null ? null : at.moment().frontier(),
+                                isToldToWait(input.view()),
                                 job.await(askMirror(input, filter, at))))
                 .thenApply(rows -> cluster.unlessFuture(input.view(), rows));
     }

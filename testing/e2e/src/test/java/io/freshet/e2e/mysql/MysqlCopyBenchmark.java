@@ -7,6 +7,7 @@ import io.freshet.servers.MysqlServer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -28,11 +29,10 @@ class MysqlCopyBenchmark {
                     .forEach(million -> server.rows("SET sql_log_bin = 0", fill(million)));
 
             long began = System.nanoTime();
-            Shop.rows(
-                    freshet,
-                    "CREATE SOURCE s FROM MYSQL (primary '" + server.url("shop") + "')",
-                    "SELECT freshet.wait_for('s', '')",
-                    "SELECT 1 FROM s.t LIMIT 1");
+            Shop.rows(freshet, "CREATE SOURCE s FROM MYSQL (primary '" + server.url("shop") + "')");
+            while (!Shop.rows(freshet, "SELECT state FROM freshet.sources").equals(List.of("streaming"))) {
+                LockSupport.parkNanos(50_000_000);
+            }
             double seconds = (System.nanoTime() - began) / 1e9;
             System.out.printf(
                     "copied %d million rows in %.1f s, or %.2f million a second%n",

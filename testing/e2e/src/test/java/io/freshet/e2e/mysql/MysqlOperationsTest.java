@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.e2e.TestCluster;
+import io.freshet.servers.MysqlClient;
 import io.freshet.servers.MysqlServer;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,6 +19,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -74,6 +76,29 @@ class MysqlOperationsTest {
         assertThat(run("SELECT freshet.wait_for('ops', '" + primary.executed() + "')")
                         .getFirst())
                 .matches("ops:\\d+");
+    }
+
+    @Test
+    void aTransactionWhoseMomentFallsInACopyTakesAnotherOrConflicts() throws SQLException {
+        shop.write("CREATE TABLE slow (id int PRIMARY KEY); INSERT INTO slow VALUES (1)");
+        shop.read("CREATE MATERIALIZED VIEW ops_slow AS TABLE ops.slow");
+        shop.read("TABLE ops_slow");
+        shop.awaitStatus("decoding_server", ":" + replica.port());
+        CompletableFuture<List<String>> inBlock;
+        CompletableFuture<List<String>> alone;
+        try (MysqlClient locker = replica.connect()) {
+            locker.rows("LOCK TABLES shop.slow WRITE");
+            // DDL on a name that differs only in case has the locked table copied too.
+            shop.write("CREATE TABLE SLOW (id int)", "DROP TABLE SLOW");
+            shop.read("TABLE ops_v");
+            inBlock = CompletableFuture.supplyAsync(() -> run("BEGIN READ ONLY", "TABLE ops_slow"));
+            alone = CompletableFuture.supplyAsync(() -> run("SELECT id FROM ops_slow, ops_v"));
+            assertThatThrownBy(() -> run("BEGIN READ ONLY", "TABLE ops_v", "TABLE ops_slow"))
+                    .hasMessageStartingWith("40001")
+                    .hasMessageContaining("was being copied");
+        }
+        assertThat(inBlock.join()).containsExactly("1");
+        assertThat(alone.join()).containsExactly("1");
     }
 
     @Test
