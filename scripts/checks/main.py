@@ -190,7 +190,9 @@ def check(asked: argparse.Namespace, report: Report) -> None:
             else:
                 report.left_out.append("for lack of root, the trial of the Helm chart: testing/kubernetes/run")
         else:
-            report.left_out.append("as asked, the bug scripts: testing/bugs/run --check, and --slice; and the Helm chart")
+            report.left_out.append(
+                "as asked, the bug scripts: testing/bugs/run --check, and --slice; and the Helm chart"
+            )
     print(f"Running {len(classes)} classes in {len(planned)} jobs on {CORES} cores.")
     for job, ending in itertools.chain(jobs.run(planned), jobs.run(afterwards)):
         report.add(job, ending, whole_log=len(planned) == 1)
