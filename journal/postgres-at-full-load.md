@@ -83,6 +83,26 @@ Skipping the lucky tries while they keep failing was not built: between holds th
 So the target of 300 ms is met, but the old code met it too: on one quiet machine, with commits that take a millisecond to sync, reading twice still succeeds every so often. That is also why the view is slow to
 name the hold, which it does after 700 ms without a moment. The new pace shows only where luck fails. In `MomentFinderTest`, with 2 ms each way, 16 sources get over 90 moments in 10 s. A network was not tried.
 
+## Sparing the busiest source
+
+A hold waits for the commits in progress, and the next may come only ten times as long afterwards. Both the wait and the trigger's cost are greatest on the busiest server. But [one source needs no hold](mysql-source.md#moments-without-a-hold):
+read while the others are held, it is the instant. So a source with over half the transactions now takes that place. Among equals nobody does, since the others would be held for one more round trip and gain little.
+
+| `scripts/postgres_lag.py --hold --warm-up 10 --seconds 20`, one run each | commits a second | a hold: median, p99 | freshness: median, p99, worst | the vCPUs waited for the host |
+| --- | --- | --- | --- | --- |
+| all three held | 26,152 | 44, 101 ms | 152, 325, 545 ms | 369 s |
+| `shipments` spared | 37,530 | 19, 58 ms | 127, 300, 596 ms | 28 s |
+
+The host took much of the first run's machine, so only the second counts: its hold of 19 ms compares with 29 in the quiet runs above. **The target is still missed.** The servers' sessions ran on 11.1 cores with 53 more waiting, and
+their commits were 5 s behind. The driver's own loops were 159 ms late at p99, which counts as staleness. The rest is the 190 ms between holds, and the sender's 121 ms at p99.
+
+Set aside: spacing holds by the share of all commits that they stop. It would bring the 190 ms to 100, but a held source would stand still for a fifth of the time, where the setting promises a tenth.
+
+## Naming the hold sooner
+
+The view said so after 0.8 to 3 s, for two reasons. The controller looked for news at once only when a single source had stalled, and a starved view's sources each go on. And it waited 700 ms, since a lagging standby also makes
+the last joint moment old. Now it compares that moment with each source's own latest, which rules lag out, and speaks after 200 ms. `MomentFinderTest` has it within 300 ms of simulated time. A view that luck still moves on is not told to get a hold.
+
 ## Groups of capture nodes
 
 Each source always had a replicated group of its own, but all on three nodes. `--capture-groups` makes more threes. Readers know a source only by its name, so the name's hash chooses the group, and the number of

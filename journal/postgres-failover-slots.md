@@ -24,5 +24,14 @@ If the standby lacks only the end of the log, with no commit in it, positions wo
 | Option | Verdict |
 | --- | --- |
 | Accept a timeline that forks after the last commit | No proof. A server that is restored from a copy of its files keeps its timeline, can pass that position, and can then have its own standby promoted. |
-| Digests of the log at the stream's head, while the tables are quiet | Chosen. They are in the leader's memory, so they don't help if capture fails over at the same time. The first version took one a second, and missed a log that passed four files in less. |
+| Digests of the log at the stream's head, while the tables are quiet | Chosen. At first they were only in the leader's memory, and an election lost them. Now the first in each file is logged. That also stands in for a lost leader's lasting sessions, wherever the log's files may be read. The first version took one a second, and missed a log that passed four files in less. |
 | The commit's time, by `pg_last_xact_replay_timestamp()` or `track_commit_timestamp` | Chosen too, since it needs no reading of files. The first holds only if that commit was the server's last. |
+| A random pattern of commits and rollbacks, which `pg_xact_status` would show for good | It would need no file at all, but it is a third kind of write to the primary, and only two are promised. Not built. |
+| A physical stream of the log's end while the tables are quiet | It would see a shutdown's last file. It costs the whole log's bandwidth, and another sender that a shutdown waits for. Not built. |
+
+So [one window](../testing/bugs/hang/quiet-failover-in-a-new-file-needs-resync.py) is left. It is wider than we first thought: a server that archives its log always begins a new file as it shuts down.
+
+## How soon it goes on
+
+`PostgresFailoverSlotsTest` prints the time from a promotion until a view has the new primary's first commit. Over two crashes and a switchover it was 0.3 to 0.7 s on PostgreSQL 18, and 0.3 to 0.6 s on 17, on a busy machine.
+For 17, set `FRESHET_PG_BIN`.

@@ -8,4 +8,4 @@ Our first guess, an election that lost the digests, was wrong for this run.
 
 **Change.** The test now begins a new file and waits for a digest inside it. It still demands that the last commit's file is gone, that the source goes on, and that it takes exactly one more snapshot.
 
-**Left.** That window, and an election between the failover and the proof, still need `RESYNC` if the new primary has neither a synchronized slot nor any earlier log.
+**Left.** That window still needs `RESYNC` if the new primary has neither a synchronized slot nor any earlier log.

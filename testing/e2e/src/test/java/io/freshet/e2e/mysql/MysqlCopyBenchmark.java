@@ -11,7 +11,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Times the first copy of a table of {@code -Dmysql.millions} rows, over TLS. It runs only when it is named. */
+/** Times the first copy of a table of {@code -Dmysql.millions} rows, three times, over TLS. It runs only when it is named. */
 class MysqlCopyBenchmark {
     private static final String TOTALS = "SELECT count(*), sum(amount), sum(length(note)), max(at) FROM %s.t";
 
@@ -28,15 +28,18 @@ class MysqlCopyBenchmark {
                     .parallel()
                     .forEach(million -> server.rows("SET sql_log_bin = 0", fill(million)));
 
-            long began = System.nanoTime();
-            Shop.rows(freshet, "CREATE SOURCE s FROM MYSQL (primary '" + server.url("shop") + "')");
-            while (!Shop.rows(freshet, "SELECT state FROM freshet.sources").equals(List.of("streaming"))) {
-                LockSupport.parkNanos(50_000_000);
+            for (int round = 0; round < 3; round++) {
+                Shop.rows(freshet, "DROP SOURCE IF EXISTS s");
+                long began = System.nanoTime();
+                Shop.rows(freshet, "CREATE SOURCE s FROM MYSQL (primary '" + server.url("shop") + "')");
+                while (!Shop.rows(freshet, "SELECT state FROM freshet.sources").equals(List.of("streaming"))) {
+                    LockSupport.parkNanos(50_000_000);
+                }
+                double seconds = (System.nanoTime() - began) / 1e9;
+                System.out.printf(
+                        "copied %d million rows in %.1f s, or %.2f million a second%n",
+                        millions, seconds, millions / seconds);
             }
-            double seconds = (System.nanoTime() - began) / 1e9;
-            System.out.printf(
-                    "copied %d million rows in %.1f s, or %.2f million a second%n",
-                    millions, seconds, millions / seconds);
             assertThat(Shop.rows(freshet, TOTALS.formatted("s"))).isEqualTo(server.rows(TOTALS.formatted("shop")));
         }
     }
