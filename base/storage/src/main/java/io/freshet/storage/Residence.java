@@ -40,6 +40,7 @@ final class Residence {
 
     private final List<MapOwner> written = new ArrayList<>();
     private final List<MapOwner> searched = new ArrayList<>();
+    private Runnable onFiled = () -> {};
     private long lastWithinBuffer;
     private long restUntil;
 
@@ -57,6 +58,10 @@ final class Residence {
 
     void keepOnHeap(MapOwner owner) {
         searched.add(owner);
+    }
+
+    void whenFiled(Runnable action) {
+        onFiled = action;
     }
 
     /** Memory was short. */
@@ -86,7 +91,11 @@ final class Residence {
         if (returning.isPresent()) {
             returning.get().bringBack(env, done, failed);
         } else {
-            leaving.get().spill(env, done, failed);
+            Runnable filed = () -> {
+                done.run();
+                onFiled.run();
+            };
+            leaving.get().spill(env, filed, failed);
         }
         return true;
     }

@@ -107,6 +107,11 @@ public final class Storage {
         onShrunk = action;
     }
 
+    /** Says when a map has {@linkplain #keepInFiles gone to its files}, so that a checkpoint now has little to write. */
+    public void whenFiled(Runnable action) {
+        residence.whenFiled(action);
+    }
+
     /** To be told of about how much has been put into the maps. */
     public void noteWritten(long bytes) {
         unmeasuredBytes += bytes;

@@ -74,6 +74,11 @@ final class Checkpointer {
             takeOne();
             env.schedule(AFTERMATH, this::takeOne);
         });
+        storage.whenFiled(() -> {
+            if (logBytes >= leastLogBytes / CheckpointLog.TIMES_SOONER_IF_CHEAP) {
+                takeOne();
+            }
+        });
     }
 
     void onEntryApplied(LogEntry entry) {

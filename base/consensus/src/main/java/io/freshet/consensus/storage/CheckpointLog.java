@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * once the manifest is durable. The one before it is discarded then.
  */
 public final class CheckpointLog {
+    /** Just after a table has gone to its files a checkpoint is small, so it needs only this share of the least log. */
+    public static final int TIMES_SOONER_IF_CHEAP = 4;
+
     private static final int PAGE_BYTES = 1 << 20;
     private static final int BYTES_PER_SYNC = 2 << 20;
     private static final long SHORT_LOG_BYTES = 96 << 20;

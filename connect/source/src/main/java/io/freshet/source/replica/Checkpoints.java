@@ -38,7 +38,7 @@ final class Checkpoints {
     private long savedSequence;
 
     private long logBytesAtLast;
-    private boolean holdsDroppedFiles;
+    private boolean isWanted;
     private @Nullable Writer writer;
 
     Checkpoints(Env env, Storage storage, ReplicaLog log) {
@@ -48,7 +48,8 @@ final class Checkpoints {
         this.files = new CheckpointLog(env, "checkpoints", SEGMENT_BYTES);
         this.retention = new Retention(env, log);
         this.leastLogBytes = env.config().get(ClusterSetting.SOURCE_REPLICA_CHECKPOINT_BYTES);
-        storage.whenShrunk(() -> holdsDroppedFiles = true);
+        storage.whenShrunk(() -> isWanted = true);
+        storage.whenFiled(() -> isWanted |= log.bytesAdded() - logBytesAtLast >= leastLogBytes / CheckpointLog.TIMES_SOONER_IF_CHEAP);
     }
 
     /** Gives the latest checkpoint's database and the log's marks up to it, or an empty database if there is none. */
@@ -91,10 +92,10 @@ final class Checkpoints {
         long grown = log.bytesAdded() - logBytesAtLast;
         if (writer == null
                 && (inTheWay
-                        || holdsDroppedFiles
+                        || isWanted
                         || grown >= files.logBytesDue(leastLogBytes, database.isBeingCopied()))) {
             logBytesAtLast = log.bytesAdded();
-            holdsDroppedFiles = false;
+            isWanted = false;
             Writer started = new Writer(new DatabaseImage(database, DatabaseImage.Purpose.CHECKPOINT));
             writer = started;
             // The log must reach the checkpoint on disk, or a restart would have to throw its past away.

@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
  * @param nanoTime the clock by which state is found to be busy
  * @param roomBytes how much of the heap the state may take now
  * @param structureBytes a table, index or tree that takes more than this moves to files even if there is room, and one that
- *     is not busy at a quarter of this
+ *     is not busy at an eighth of this
  * @param diskBytes the most that may go to disk; past it, a call fails with SQLSTATE 54000
  * @param setting the one that says so
  */

@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
- * Keeps a range's state within its memory. Half of that is for structures on the heap. Past it the biggest moves: a bag's tree
+ * Keeps a range's state within its memory. Most of that may go to structures on the heap. Past it the one that frees most for its cost moves: a bag's tree
  * to a file, in the background, and what is hashed to a bag. The rest is for the files' indexes, and for the pages that are read most.
  * While there is room, what stays on the heap is what {@linkplain Use pays} for that.
  */
@@ -26,7 +26,7 @@ final class Spiller {
     private static final int SET_ASIDE_DISK_SHARE = 256;
 
     /** A structure may have this share of its limit however little it is used. */
-    private static final int UNPAID_SHARE = 4;
+    private static final int UNPAID_SHARE = 8;
 
     private static final int MOST_TREES_WRITTEN = 2;
     private static final int MOST_MOVING = 2;
@@ -73,6 +73,11 @@ final class Spiller {
 
         /** No operator is at work. */
         default void fillEnded() {}
+
+        /** When memory is short, it moves before a bag's changes that are up to so many times bigger. */
+        default double readiness() {
+            return 1;
+        }
 
         /** How big it may be while there is room. */
         double limitBytes();
@@ -335,7 +340,7 @@ final class Spiller {
     }
 
     private long roomOfStructures(long room) {
-        return Math.max(room / MARGIN_SHARE, Math.min(room / 2, room - room / 4 - indexBytes));
+        return Math.max(room / MARGIN_SHARE, room - room / MARGIN_SHARE - indexBytes);
     }
 
     private void listFiles() {
@@ -351,14 +356,14 @@ final class Spiller {
         Optional<Hashed> toMove = hashed.stream()
                 .filter(each -> mayMove && !each.isMoving())
                 .filter(each -> each.hashedBytes() > (isShort ? leastBytes : each.limitBytes()))
-                .max(Comparator.comparingLong(Hashed::hashedBytes));
+                .max(Comparator.comparingDouble(Spiller::gainOfMoving));
         Optional<SpillingBag> toWrite = bags.stream()
                 .filter(bag -> bag.changedBytes() > (isShort ? leastBytes : limitOf(bag)))
                 .max(Comparator.comparingLong(SpillingBag::changedBytes));
         boolean moves = toMove.isPresent()
                 && (!isShort
-                        || toMove.get().hashedBytes()
-                                > toWrite.map(SpillingBag::changedBytes).orElse(0L));
+                        || gainOfMoving(toMove.get())
+                                > (double) toWrite.map(SpillingBag::changedBytes).orElse(0L));
         if (moves && !overflow.isDiskFull()) {
             toMove.get().startMoving();
         }
@@ -372,6 +377,10 @@ final class Spiller {
             return (double) overflow.structureBytes() * (filling ? 1 : TIMES_IN_A_BURST);
         }
         return limitAtRest(bag.use(), 1);
+    }
+
+    private static double gainOfMoving(Hashed structure) {
+        return structure.readiness() * (double) structure.hashedBytes();
     }
 
     private static boolean isLeaving(Hashed structure) {

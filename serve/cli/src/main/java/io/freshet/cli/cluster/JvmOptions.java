@@ -13,6 +13,7 @@ import java.util.List;
 /** The JVM options of nodes that share one machine. {@code journal/launcher.md} has the measurements behind them. */
 final class JvmOptions {
     private static final long SMALL_HEAP_MB = 256;
+    private static final long BIG_WORKER_MB = 4096;
 
     /** With more nodes than this, the controller has enough to do to repay the optimising compiler and a concurrent collector. */
     private static final int QUIET_CONTROLLER_NODES = 100;
@@ -21,6 +22,7 @@ final class JvmOptions {
     private static final int BULK_COMPILERS = 6;
 
     private static final List<String> SERIAL_COLLECTOR = List.of("-XX:+UseSerialGC", "-Xms48m", "-Xmn24m");
+    private static final List<String> QUIET_COLLECTOR = List.of("-XX:+UseSerialGC", "-Xms32m", "-Xmn8m");
     private static final List<String> FIRST_COMPILER = List.of("-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1");
 
     private JvmOptions() {}
@@ -43,6 +45,7 @@ final class JvmOptions {
                 // (journal/gateway.md).
                 "-XX:-ReduceAllocationMerges",
                 "-XX:+PerfDisableSharedMem", // Writes to a mapped file stall the collector while the disk is busy.
+                "-XX:-SegmentedCodeCache", // Each segment would end in a huge page that is mostly empty.
                 "-XX:TrimNativeHeapInterval=5000", // The compilers and RocksDB free much that malloc would keep.
                 // These two would record Netty's buffers and report those that leak. They are off to spare each
                 // allocation that
@@ -52,7 +55,7 @@ final class JvmOptions {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
         options.addAll(
-                isQuietController(node.role(), config) ? SERIAL_COLLECTOR : collector(node.role(), heapMb, machine));
+                isQuietController(node.role(), config) ? QUIET_COLLECTOR : collector(node.role(), heapMb, machine));
         options.addAll(compiler(node.role(), config, machine));
         long ownCores = node.role() == Role.WORKER ? config.get(ClusterSetting.WORKER_CORES) : 0;
         if (ownCores > 0) {
@@ -114,15 +117,16 @@ final class JvmOptions {
         long youngMb = Math.min(heapMb / 4, youngMb(role));
         List<String> options = new ArrayList<>(List.of(
                 "-XX:+UseG1GC",
-                "-Xms" + Math.min(64, heapMb / 4) + "m",
+                "-Xms16m",
                 "-XX:+ExplicitGCInvokesConcurrent",
                 "-XX:MaxNewSize=" + youngMb + "m",
                 "-XX:G1HeapRegionSize=" + (isSmall ? 1 : 4) + "m",
                 "-XX:MaxGCPauseMillis=" + (role == Role.WORKER ? 60 : 10),
-                // With these three, a heap stays near the size of its contents.
+                // With these four, a heap stays near the size of its contents. See journal/small-heaps.md.
                 "-XX:GCTimeRatio=" + (isSmall ? 1 : 4),
                 "-XX:MinHeapFreeRatio=5",
-                "-XX:MaxHeapFreeRatio=20",
+                "-XX:MaxHeapFreeRatio=10",
+                "-XX:G1HeapWastePercent=1",
                 // A load's slow collections would grow the heap by a fifth of its limit, again and again, and the
                 // young generation would touch fresh memory each time. See journal/workers-at-work.md.
                 "-XX:+UnlockExperimentalVMOptions",
@@ -138,10 +142,10 @@ final class JvmOptions {
             // files of dropped maps.
             options.add("-XX:MaxTenuringThreshold=0");
         }
-        if (role == Role.WORKER && heapMb >= 8 * youngMb) {
+        if (role == Role.WORKER && heapMb >= BIG_WORKER_MB) {
             // The young generation gets only what is free, less G1's reserve. With a twentieth free, a big step
             // stood still for a fifth of its time. See journal/first-big-step.md.
-            options.addAll(List.of("-XX:MinHeapFreeRatio=20", "-XX:MaxHeapFreeRatio=25", "-XX:G1ReservePercent=2"));
+            options.addAll(List.of("-XX:MinHeapFreeRatio=12", "-XX:MaxHeapFreeRatio=15", "-XX:G1ReservePercent=2"));
         }
         if (role == Role.CAPTURE && machine.hasSpareCores()) {
             options.add("-XX:ParallelGCThreads=8"); // All of a first copy's rows outlast a collection.
@@ -151,7 +155,7 @@ final class JvmOptions {
             // collection than whenever they have changed, and a smaller young generation would shorten no pause.
             options.addAll(List.of(
                     "-XX:-G1UseConcRefinement",
-                    "-Xms" + youngMb * 5 / 2 + "m", // With less, what is live crowds the young generation out.
+                    "-Xms" + youngMb * 9 / 4 + "m", // With less, what is live crowds the young generation out.
                     "-XX:NewSize=" + youngMb + "m",
                     "-XX:ParallelGCThreads=8"));
         }
@@ -164,12 +168,13 @@ final class JvmOptions {
                 && config.nodes().size() <= QUIET_CONTROLLER_NODES;
     }
 
-    /** A few seconds' garbage at 40,000 commits a second. */
+    /** About a second's garbage at 40,000 commits a second. */
     private static long youngMb(Role role) {
         return switch (role) {
-            case WORKER -> 512;
+            case WORKER -> 192;
             case GATEWAY, CAPTURE -> 256;
-            case SOURCE, REPLICA, STORE, CONTROLLER, TOOL -> 64;
+            case CONTROLLER, TOOL -> 64;
+            case SOURCE, REPLICA, STORE -> 32;
         };
     }
 
