@@ -49,7 +49,8 @@ final class Checkpoints {
         this.retention = new Retention(env, log);
         this.leastLogBytes = env.config().get(ClusterSetting.SOURCE_REPLICA_CHECKPOINT_BYTES);
         storage.whenShrunk(() -> isWanted = true);
-        storage.whenFiled(() -> isWanted |= log.bytesAdded() - logBytesAtLast >= leastLogBytes / CheckpointLog.TIMES_SOONER_IF_CHEAP);
+        storage.whenFiled(() ->
+                isWanted |= log.bytesAdded() - logBytesAtLast >= leastLogBytes / CheckpointLog.TIMES_SOONER_IF_CHEAP);
     }
 
     /** Gives the latest checkpoint's database and the log's marks up to it, or an empty database if there is none. */
@@ -91,9 +92,7 @@ final class Checkpoints {
         }
         long grown = log.bytesAdded() - logBytesAtLast;
         if (writer == null
-                && (inTheWay
-                        || isWanted
-                        || grown >= files.logBytesDue(leastLogBytes, database.isBeingCopied()))) {
+                && (inTheWay || isWanted || grown >= files.logBytesDue(leastLogBytes, database.isBeingCopied()))) {
             logBytesAtLast = log.bytesAdded();
             isWanted = false;
             Writer started = new Writer(new DatabaseImage(database, DatabaseImage.Purpose.CHECKPOINT));

@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
- * Keeps a range's state within its memory. Most of that may go to structures on the heap. Past it the one that frees most for its cost moves: a bag's tree
+ * Keeps a range's state within its memory. Half of that is for structures on the heap. Past it the one that frees most for its cost moves: a bag's tree
  * to a file, in the background, and what is hashed to a bag. The rest is for the files' indexes, and for the pages that are read most.
  * While there is room, what stays on the heap is what {@linkplain Use pays} for that.
  */
@@ -340,7 +340,7 @@ final class Spiller {
     }
 
     private long roomOfStructures(long room) {
-        return Math.max(room / MARGIN_SHARE, room - room / MARGIN_SHARE - indexBytes);
+        return Math.max(room / MARGIN_SHARE, Math.min(room / 2, room - room / 4 - indexBytes));
     }
 
     private void listFiles() {
@@ -363,7 +363,8 @@ final class Spiller {
         boolean moves = toMove.isPresent()
                 && (!isShort
                         || gainOfMoving(toMove.get())
-                                > (double) toWrite.map(SpillingBag::changedBytes).orElse(0L));
+                                > (double)
+                                        toWrite.map(SpillingBag::changedBytes).orElse(0L));
         if (moves && !overflow.isDiskFull()) {
             toMove.get().startMoving();
         }
