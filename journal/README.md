@@ -159,6 +159,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [Where the memory goes](where-the-memory-goes.md)
 - [Tables in files, except on a primary](tables-in-files.md)
 - [A worker's memory goes where it saves a core for each gigabyte](memory-by-use.md)
+- [Heaps that stay near their contents](small-heaps.md)
 - [Starting 25 JVMs on two cores](launcher.md)
 
 ## Many machines and their failures

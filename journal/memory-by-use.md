@@ -24,7 +24,7 @@ At 40,000 commits a second, the first 290 MB cost a core for each 10 GB, and the
 | --- | --- |
 | A default of 2 MB, and no copies | Right for Lumen. But at ten times its rate the same memory saves ten times the cores, and a busy join would be slower for good. |
 | Less for standbys than for holders | A standby computes the same steps, and big transactions ahead as well. It would save half as much, and start cold at a takeover. Not built. |
-| **Each structure and file counts what it saves, and gets a gigabyte for each core** | `Use`. A structure has 2 MB whatever its use, and 8 at most as before. An index that has left comes back the way that [those set aside](indexes-set-aside.md) do. |
+| **Each structure and file counts what it saves, and gets a gigabyte for each core** | `Use`. An index has 1 MB whatever its use, and 8 at most as before; a table has 8 and 32. The runs at full size below still had 2 MB. An index that has left comes back the way that [those set aside](indexes-set-aside.md) do. |
 
 The count is by the clock and not by steps, since a standby that leaps has fewer and bigger ones. It is saved with a checkpoint, or a copy would begin by moving its busy indexes out.
 

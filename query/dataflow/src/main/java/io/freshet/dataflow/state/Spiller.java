@@ -132,10 +132,15 @@ final class Spiller {
         return new Use(spanNanos, now);
     }
 
-    /** How big a structure with this use may be between bursts, if a busy one may be so many times {@link Overflow#structureBytes}. */
-    double limitAtRest(Use use, int times) {
-        double most = (double) overflow.structureBytes() * times;
-        return Math.clamp(use.paidBytes(now), most / UNPAID_SHARE, most);
+    /** How big an index or a bag's changes with this use may be between bursts. */
+    double limitAtRest(Use use) {
+        return limitAtRest(use, 1.0 / UNPAID_SHARE, 1);
+    }
+
+    /** The same for a structure with bounds of its own, as multiples of {@link Overflow#structureBytes}. */
+    double limitAtRest(Use use, double least, double most) {
+        double unit = (double) overflow.structureBytes();
+        return Math.clamp(use.paidBytes(now), least * unit, most * unit);
     }
 
     /** The same in a fill or a burst. */
@@ -377,7 +382,7 @@ final class Spiller {
         if (filling || isInBurst()) {
             return (double) overflow.structureBytes() * (filling ? 1 : TIMES_IN_A_BURST);
         }
-        return limitAtRest(bag.use(), 1);
+        return limitAtRest(bag.use());
     }
 
     private static double gainOfMoving(Hashed structure) {

@@ -301,7 +301,7 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
         boolean mayGrow = spiller.isFilling()
                 ? !spiller.wasLoaded() || !hashed.hasBigKeys()
                 : spiller.isInBurst() && !hashed.hasBigKeys();
-        return mayGrow ? spiller.limitOfHashed() : spiller.limitAtRest(rehashing.use(), 1);
+        return mayGrow ? spiller.limitOfHashed() : spiller.limitAtRest(rehashing.use());
     }
 
     private void move(int rows) {

@@ -158,7 +158,7 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
     public double limitBytes() {
         return spiller.isFilling() || spiller.isInBurst()
                 ? spiller.limitOfHashed()
-                : spiller.limitAtRest(use, TIMES_USUAL_LIMIT);
+                : spiller.limitAtRest(use, 1, TIMES_USUAL_LIMIT);
     }
 
     @Override
@@ -167,7 +167,7 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
             return;
         }
         use.forget();
-        if (!moving && hashedBytes() > spiller.limitAtRest(use, TIMES_USUAL_LIMIT) && spiller.maySort(hashedBytes())) {
+        if (!moving && hashedBytes() > spiller.limitAtRest(use, 1, TIMES_USUAL_LIMIT) && spiller.maySort(hashedBytes())) {
             sortAllIntoFile();
         }
     }
