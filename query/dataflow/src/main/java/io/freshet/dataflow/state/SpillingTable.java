@@ -167,7 +167,9 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
             return;
         }
         use.forget();
-        if (!moving && hashedBytes() > spiller.limitAtRest(use, 1, TIMES_USUAL_LIMIT) && spiller.maySort(hashedBytes())) {
+        if (!moving
+                && hashedBytes() > spiller.limitAtRest(use, 1, TIMES_USUAL_LIMIT)
+                && spiller.maySort(hashedBytes())) {
             sortAllIntoFile();
         }
     }
