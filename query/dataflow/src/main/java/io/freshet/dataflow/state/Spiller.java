@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
- * Keeps a range's state within its memory. Half of that is for structures on the heap. Past it the one that frees most for its cost moves: a bag's tree
+ * Keeps a range's state within its memory. Half of that is for structures on the heap. Past it the biggest moves: a bag's tree
  * to a file, in the background, and what is hashed to a bag. The rest is for the files' indexes, and for the pages that are read most.
  * While there is room, what stays on the heap is what {@linkplain Use pays} for that.
  */
@@ -73,11 +73,6 @@ final class Spiller {
 
         /** No operator is at work. */
         default void fillEnded() {}
-
-        /** When memory is short, it moves before a bag's changes that are up to so many times bigger. */
-        default double readiness() {
-            return 1;
-        }
 
         /** How big it may be while there is room. */
         double limitBytes();
@@ -361,15 +356,14 @@ final class Spiller {
         Optional<Hashed> toMove = hashed.stream()
                 .filter(each -> mayMove && !each.isMoving())
                 .filter(each -> each.hashedBytes() > (isShort ? leastBytes : each.limitBytes()))
-                .max(Comparator.comparingDouble(Spiller::gainOfMoving));
+                .max(Comparator.comparingLong(Hashed::hashedBytes));
         Optional<SpillingBag> toWrite = bags.stream()
                 .filter(bag -> bag.changedBytes() > (isShort ? leastBytes : limitOf(bag)))
                 .max(Comparator.comparingLong(SpillingBag::changedBytes));
         boolean moves = toMove.isPresent()
                 && (!isShort
-                        || gainOfMoving(toMove.get())
-                                > (double)
-                                        toWrite.map(SpillingBag::changedBytes).orElse(0L));
+                        || toMove.get().hashedBytes()
+                                > toWrite.map(SpillingBag::changedBytes).orElse(0L));
         if (moves && !overflow.isDiskFull()) {
             toMove.get().startMoving();
         }
@@ -383,10 +377,6 @@ final class Spiller {
             return (double) overflow.structureBytes() * (filling ? 1 : TIMES_IN_A_BURST);
         }
         return limitAtRest(bag.use());
-    }
-
-    private static double gainOfMoving(Hashed structure) {
-        return structure.readiness() * (double) structure.hashedBytes();
     }
 
     private static boolean isLeaving(Hashed structure) {

@@ -289,12 +289,6 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
         return any;
     }
 
-    /** Its rows move once and are then changed without a read, whereas a bag's changes soon gather again. */
-    @Override
-    public double readiness() {
-        return 4;
-    }
-
     /** A key moves all at once, so one with a million rows would hold up a step. A fill ends by sorting them instead. */
     @Override
     public double limitBytes() {

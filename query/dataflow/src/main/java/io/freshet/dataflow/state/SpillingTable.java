@@ -148,11 +148,6 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
         return true;
     }
 
-    @Override
-    public double readiness() {
-        return 1.0 / TIMES_USUAL_LIMIT;
-    }
-
     /** An entry that has moved costs a search and two changes when it is next used, where an index's row costs nothing. */
     @Override
     public double limitBytes() {
