@@ -67,6 +67,9 @@ final class RunSet {
     /** Readers wait for the sorts up to this one, and not for any that begin later. */
     private long awaitedSort = -1;
 
+    /** Whether it has only pieces so far. If they are a difference's, the rows that they take back are not among them. */
+    private boolean isLoading;
+
     private boolean isReleasing;
     private boolean isTidyDue;
     private boolean isGivenUp;
@@ -91,6 +94,7 @@ final class RunSet {
         }
         unsorted.add(changes);
         quietTicks = 0;
+        isLoading = moreFollow;
         if (unsorted.byteSize() > (moreFollow ? loadedBytes() : gatheredBytes())) {
             tidySoon();
         }
@@ -113,6 +117,7 @@ final class RunSet {
         if (!more.isEmpty()) {
             setRuns(Stream.concat(runs.stream(), more.stream()).toList());
             quietTicks = 0;
+            isLoading = false;
             tidySoon();
         }
     }
@@ -121,6 +126,7 @@ final class RunSet {
     void absorb(RunSet other) {
         Check.that(other.isSorted(), "a set with %d unsorted bytes was absorbed", other.byteSize() - other.rowBytes);
         reserved.addAll(other.reserved);
+        isLoading = false;
         // Hundreds of views may do this in one turn, and their subscribers are waiting.
         setRuns(Stream.concat(runs.stream(), other.runs.stream()).toList());
         quietTicks = 0;
@@ -343,7 +349,7 @@ final class RunSet {
             negative += run.negativeBytes();
         }
         // Each row that is taken back cancels another, so half of all this is then waste.
-        boolean isWasteful = reserved.isEmpty() && 4 * negative >= smaller;
+        boolean isWasteful = !isLoading && reserved.isEmpty() && 4 * negative >= smaller;
         double ratio = quietTicks > 1 ? RESTING_RATIO : BUSY_RATIO;
         for (int first = 0; first < idle.size() - 1; first++) {
             long own = idle.get(first).rowBytes();
