@@ -12,6 +12,11 @@ public interface MapOwner {
 
     void forEachMap(Consumer<SpillingMap> visitor);
 
+    /** Whether it is making copies that will soon replace some of its maps. A spill of those would be wasted. */
+    default boolean isReplacingMaps() {
+        return false;
+    }
+
     /** One of its maps fits neither in memory nor on disk. An owner that can do without it lets go of it, and any other stops the node. */
     default void giveUp(SpillingMap map, DiskException cause) {
         throw cause;

@@ -127,7 +127,15 @@ public final class Storage {
 
     /** Whether a writer that can wait may go on, without bringing the others close to having to. */
     public boolean hasRoomToSpare() {
-        return !busy || heapBytes <= limitBytes + limitBytes / 4;
+        return !busy || heapBytes <= bytesWithoutSpare();
+    }
+
+    private long bytesWithoutSpare() {
+        return limitBytes + limitBytes / 4;
+    }
+
+    private long bytesBeforeSpill() {
+        return owners.stream().anyMatch(MapOwner::isReplacingMaps) ? bytesWithoutSpare() : limitBytes;
     }
 
     /** About how much more the maps may take before one spills or, if one is spilling, before writers wait. */
@@ -213,7 +221,7 @@ public final class Storage {
         if (!waitingSaves.isEmpty()) {
             busy = true;
             waitingSaves.remove().run();
-        } else if (heapBytes > limitBytes && census.biggest != null) {
+        } else if (heapBytes > bytesBeforeSpill() && census.biggest != null) {
             residence.rest();
             spill(census, census.biggest);
         } else {

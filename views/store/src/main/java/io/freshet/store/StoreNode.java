@@ -127,6 +127,11 @@ public final class StoreNode implements Node {
         }
 
         @Override
+        public boolean isReplacingMaps() {
+            return shard.isReplacingMaps();
+        }
+
+        @Override
         public boolean isLoading() {
             return !shard.forks().all().isEmpty();
         }
