@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -203,6 +204,32 @@ class SpillingMapTest {
         assertThat(storage.hasRoom()).isFalse();
         assertThat(sim.<Boolean>await(done -> storage.whenRoom(() -> done.accept(storage.hasRoom()))))
                 .isTrue();
+    }
+
+    @Test
+    void mapsThatAreAboutToBeReplacedSpillAQuarterLater() {
+        int limit = 1 << 20;
+        start(1, limit);
+        SpillingMap map = copies.getFirst().map;
+        boolean[] isReplacing = {true};
+        var _ = storage.watch(new MapOwner() {
+            @Override
+            public void forEachMap(Consumer<SpillingMap> visitor) {}
+
+            @Override
+            public boolean isReplacingMaps() {
+                return isReplacing[0];
+            }
+        });
+        for (int key = 0; map.heapBytes() <= limit; key++) {
+            map.put(slice("k" + key), slice("v"));
+        }
+        sim.runFor(Duration.ofSeconds(2));
+        assertThat(map.onDisk()).isNull();
+
+        isReplacing[0] = false;
+        sim.runFor(Duration.ofSeconds(2));
+        assertThat(map.onDisk()).isNotNull();
     }
 
     private void start(long seed) {

@@ -25,7 +25,9 @@ import io.freshet.sim.Simulation;
 import io.freshet.store.rows.RowBag;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -179,6 +181,26 @@ class ViewContentsTest {
         sim.runFor(Duration.ofSeconds(3));
 
         assertThat(contents.runs().byteSize()).isZero();
+    }
+
+    @Test
+    void aDifferenceIsNotMergedAgainAndAgainForTheRowsThatItTakesBack() {
+        List<ViewContents> own = new ArrayList<>();
+        own.add(new ViewContents(env, new RunMemory(env, 1 << 30, () -> own), KeyColumns.NONE, () -> {}));
+        Set<Run> written = new HashSet<>();
+        for (int part = 0; part < 100; part++) {
+            RowBatch.Builder rows = RowBatch.builder();
+            for (int id = 0; id < 2000; id++) {
+                rows.add(
+                        id % 2 == 0 ? -1 : 1,
+                        new RowBuilder().addWord(part).addWord(id).addText("x".repeat(40)));
+            }
+            own.getFirst().load(rows.build());
+            sim.runFor(Duration.ofMillis(5));
+            written.addAll(own.getFirst().runs().runs());
+        }
+
+        assertThat(written.stream().mapToLong(Run::size).sum()).isBetween(150_000L, 3 * 200_000L);
     }
 
     @Test
