@@ -104,6 +104,8 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [A join that explodes in a group that it shares](exploding-joins.md)
 - [A costly view falls behind alone](carried-views.md)
 - [Queries that cost far more than they change](cliffs.md)
+- [A join and a sum, and the first rows of each key](fused-joins-and-first-rows.md)
+- [Two builds, one answer](two-builds-one-answer.md)
 - [Filling TPC-H's views](fills-of-tpch.md)
 - [Indexes that wait in files until they are busy](indexes-set-aside.md)
 

@@ -41,6 +41,24 @@ On 6 quiet cores at `2d76a6f0`, one run each, with exact answers. The figures be
 The neighbours now wait about as long as a view of another source does, which shares only the cores, the stores and the gateways. So what is left of their delay is not the group's. The aim of 0.3 s was missed in two of the three.
 The renamed view gained nothing: its stores still take 14 to 16 CPU seconds and its gateways 7, of the 60 that six cores have in ten seconds. [The list](cliffs.md#long-lists) had another cause.
 
+## Where the renamed view's time goes
+
+CPU was sampled for each thread every 0.3 s, on 6 quiet cores. In a second rename the holder has computed its step after 0.6 s. For the next four seconds the stores take two cores and a half and the gateway over one,
+beside a core and a half for the sources and the compilers. So it is short of processors, and two of its costs were waste.
+
+| waste | cure | CPU seconds in the 10 s, one run each on a busy machine |
+| --- | --- | --- |
+| A draft doubles the view's memory, so each voter spilled the old contents, which it was about to drop. | It uses a quarter of its slack first. A view of over 62% of the budget still spills. | Stores: 12.1 to 6.8 |
+| Half of a difference's rows are negative, which a mirror took for waste. It merged all its runs whenever it had a new one. | A difference is merged only by size. | Gateways: 7.3 to 5.9 |
+
+A staged step's pieces now also wait while its drafts spill, as a fork's did. Otherwise the voter runs out of room, and stops applying any view's steps.
+
+What remains is about 1 µs a change on each of three voters, and the mirror's sort. Applying a step in place would save the copy of every page, but readers would then need the old version as the new one less the difference.
+
+## What it costs Chorus
+
+Do groups by tables, fused joins and the rest make Chorus dearer than in `1f468dc9`? Only a whole quiet machine can say.
+
 ## Groups by tables
 
 Views are linked by common tables, and each linked set of over 200,000 rows gets a group. The rest share one, since their fill is short. The size also has to be a 32nd of the sources' rows, so
