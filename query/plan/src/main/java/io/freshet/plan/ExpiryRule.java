@@ -52,17 +52,18 @@ public record ExpiryRule(TableDef table, Property.Expiry expiry, List<Totals> ro
 
     /** The greatest value of its column that has expired at this time since 1970. Days, months and times without a zone are UTC's. */
     public long lastExpiredAt(long unixMicros) {
+        long last = cutoffAt(unixMicros) - 1;
+        return table.columns().get(expiry.column()).type().kind() == TypeKind.DATE ? Times.dayOf(last) : last;
+    }
+
+    /** About how long a row lives. */
+    public long lifeMicros() {
+        return Times.UNIX_EPOCH - cutoffAt(0);
+    }
+
+    private long cutoffAt(long unixMicros) {
         Expr now = new Expr.Literal(Datum.of(unixMicros + Times.UNIX_EPOCH), SqlType.TIMESTAMP);
         Expr cutoff = new Resolver().operator("-", now, new Expr.Literal(expiry.after(), SqlType.INTERVAL));
-        return asValue(Evaluator.compile(cutoff).value(Bindings.NONE).word() - 1);
-    }
-
-    /** About how long a row lives, in its column's units. */
-    public long life() {
-        return asValue(Times.UNIX_EPOCH) - lastExpiredAt(0);
-    }
-
-    private long asValue(long timestamp) {
-        return table.columns().get(expiry.column()).type().kind() == TypeKind.DATE ? Times.dayOf(timestamp) : timestamp;
+        return Evaluator.compile(cutoff).value(Bindings.NONE).word();
     }
 }

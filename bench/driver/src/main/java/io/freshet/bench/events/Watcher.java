@@ -214,8 +214,8 @@ abstract class Watcher {
                     truck);
         }
 
-        private boolean isGone(int truck) {
-            return shown[truck] == 0 && pings.mayHaveExpired(truck % Pings.FLEETS, expected[truck] - 1);
+        /** Rows that are due go in any order, so the truck may show an earlier event, or none. */
+        private boolean isGone(int truck) { return shown[truck] < expected[truck] && pings.mayHaveExpired(truck % Pings.FLEETS, expected[truck] - 1);
         }
     }
 }

@@ -3,7 +3,6 @@ package io.freshet.source.expiry;
 import io.freshet.plan.ExpiryRule;
 import io.freshet.source.ExpiryOrder;
 import io.freshet.source.state.Database;
-import io.freshet.source.state.Housekeeper;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds the rows that the controller's latest {@link ExpiryOrder} lets go, a commit's worth at a time and each table in its turn. */
 public final class Expirer {
     private final Database database;
-    private final Housekeeper housekeeper;
+    private final Runnable onIndexStarted;
     private final MeterRegistry metrics;
 
     private Map<Long, TableExpiry> byTable = new LinkedHashMap<>();
@@ -32,9 +31,9 @@ public final class Expirer {
     @SuppressWarnings("ArrayRecordComponent") // None is compared.
     public record Step(ExpiryRule rule, byte[] changes, Runnable onMade) {}
 
-    public Expirer(Database database, Housekeeper housekeeper, MeterRegistry metrics) {
+    public Expirer(Database database, Runnable onIndexStarted, MeterRegistry metrics) {
         this.database = database;
-        this.housekeeper = housekeeper;
+        this.onIndexStarted = onIndexStarted;
         this.metrics = metrics;
     }
 
@@ -44,10 +43,10 @@ public final class Expirer {
         for (ExpiryRule rule : order.rules()) {
             TableExpiry known = before.remove(rule.table().id());
             if (known != null && !known.rule().equals(rule)) {
-                known.close(!known.ranksAs(rule));
+                known.close(known.rule().expiry().column() != rule.expiry().column());
                 known = null;
             }
-            TableExpiry table = known == null ? new TableExpiry(rule, database, housekeeper, metrics) : known;
+            TableExpiry table = known == null ? new TableExpiry(rule, order.unixMicros(), database, onIndexStarted, metrics) : known;
             table.advanceTo(order.unixMicros());
             byTable.put(rule.table().id(), table);
         }
@@ -73,7 +72,7 @@ public final class Expirer {
         }
         TableExpiry table = first.next();
         first.remove();
-        if (!table.hasRows() || !allowed.test(table.rule())) {
+        if (!table.mayHaveWork() || !allowed.test(table.rule())) {
             return null;
         }
         Step step = table.next(mostRows);

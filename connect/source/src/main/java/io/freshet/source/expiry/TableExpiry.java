@@ -1,5 +1,6 @@
 package io.freshet.source.expiry;
 
+import io.freshet.core.Check;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.Vector;
@@ -9,7 +10,6 @@ import io.freshet.plan.Padding;
 import io.freshet.source.log.Bundles;
 import io.freshet.source.log.Changes;
 import io.freshet.source.state.Database;
-import io.freshet.source.state.Housekeeper;
 import io.freshet.source.state.RangeIndex;
 import io.freshet.source.state.RangeTree;
 import io.freshet.source.state.Ranks;
@@ -33,34 +33,25 @@ final class TableExpiry {
 
     private static final int KEYS_AT_ONCE = 16;
 
-    /** A bundle is written again to drop some of its rows. So its first may wait this part of their life for its last. */
-    private static final int LIFE_PER_SLACK = 32;
-
-    /** A pass goes back to the rows that can't go only as often as makes this many for each order. */
-    private static final int STUCK_ROWS_PER_ORDER = 1000;
-
     private final ExpiryRule rule;
     private final Database database;
-    private final Housekeeper housekeeper;
+    private final Runnable onIndexStarted;
     private final MeterRegistry metrics;
     private final Ranks ranks;
     private final List<Folding> foldings;
     private final Counter expired;
     private final Meter stuckGauge;
-    private RangeTree.@Nullable Spot next;
-    private long lastExpired;
-    private RangeTree.Spot passed = RangeTree.Spot.FIRST;
-    private boolean isWholePass;
-    private long ordersSinceWholePass;
-    private long stuckInPass;
+    private Pass pass;
+    private long nowMicros;
     private volatile long stuck;
 
-    TableExpiry(ExpiryRule rule, Database database, Housekeeper housekeeper, MeterRegistry metrics) {
+    TableExpiry(ExpiryRule rule, long nowMicros, Database database, Runnable onIndexStarted, MeterRegistry metrics) {
         this.rule = rule;
         this.database = database;
-        this.housekeeper = housekeeper;
+        this.onIndexStarted = onIndexStarted;
         this.metrics = metrics;
-        this.ranks = new Ranks(rule.table(), rule.expiry().column(), slackOf(rule));
+        this.ranks = new Ranks(rule.table(), rule.expiry().column());
+this.pass = new Pass(rule, nowMicros);
         this.foldings = rule.rollups().stream().map(Folding::new).toList();
         this.expired = Counter.builder("freshet.expired.rows")
                 .description("Rows that this leader has let expire")
@@ -77,36 +68,24 @@ final class TableExpiry {
     }
 
     void advanceTo(long unixMicros) {
-        lastExpired = rule.lastExpiredAt(unixMicros);
-        ordersSinceWholePass++;
+        nowMicros = unixMicros;
     }
 
-    /** Whether its index suits another rule of the table's. */
-    boolean ranksAs(ExpiryRule other) {
-        return other.expiry().column() == ranks.column() && slackOf(other) == slackOf(rule);
-    }
-
-    private static long slackOf(ExpiryRule rule) {
-        return rule.table().isAppended() ? rule.life() / LIFE_PER_SLACK : 0;
-    }
-
-    boolean hasRows() {
+    /** Begins a pass, if one is due. */
+    boolean mayHaveWork() {
         Table table = database.find(rule.table().id());
-        return table != null && table.rowCount() > 0;
+        pass = pass.at(nowMicros);
+        return hasMore() && table != null && table.rowCount() > 0;
     }
 
     /** Whether a pass is under way. */
     boolean hasMore() {
-        return next != null;
+        return pass.next != null;
     }
 
     Expirer.@Nullable Step next(int mostRows) {
         Table table = database.table(rule.table().id());
-        if (next == null) {
-            isWholePass = stuck <= ordersSinceWholePass * STUCK_ROWS_PER_ORDER;
-            next = isWholePass ? RangeTree.Spot.FIRST : passed;
-        }
-        RangeTree.Cursor cursor = indexOf(table).tree().cursor(next, lastExpired, false);
+        RangeTree.Cursor cursor = indexOf(table).tree().cursor(Check.notNull(pass.next, "a pass"), pass.lastExpired, false);
         List<Slice> keys = new ArrayList<>();
         List<Slice> rows = new ArrayList<>();
         for (long room = (long) mostRows * BYTES_PER_ROW; room > 0 && cursor.next() != null; ) {
@@ -120,19 +99,14 @@ final class TableExpiry {
                 }
             }
         }
-        next = cursor.next();
+        pass.next = cursor.next();
         Expirer.Step step = rows.isEmpty() ? null : stepFor(keys, rows);
-        if (next == null) {
-            passed = RangeTree.Spot.firstOf(lastExpired + 1);
-            stuck = stuckInPass + (isWholePass ? 0 : stuck);
-            stuckInPass = 0;
-            ordersSinceWholePass = isWholePass ? 0 : ordersSinceWholePass;
-        }
+        stuck = hasMore() ? stuck : pass.stuck;
         return step;
     }
 
     private boolean isDue(Slice stored) {
-        return ranks.ofRow(stored).orElse(Long.MAX_VALUE) <= lastExpired;
+        return ranks.ofRow(stored).orElse(Long.MAX_VALUE) <= pass.lastExpired;
     }
 
     void close(boolean dropsIndex) {
@@ -150,7 +124,7 @@ final class TableExpiry {
         RangeIndex index = table.rangeOn(ranks.column());
         if (index == null) {
             index = table.addRange(ranks);
-            housekeeper.wake();
+            onIndexStarted.run();
         }
         return index;
     }
@@ -171,11 +145,13 @@ final class TableExpiry {
             }
             if (staying.size() < unpacked.get(i).size()) {
                 Changes.append(changes, rule.table().id(), keys.get(i), stored.get(i), Bundles.of(staying));
+pass.kept += staying.size();
             }
         }
-        stuckInPass += failed.cardinality();
+        pass.stuck += failed.cardinality();
         int count = due.size() - failed.cardinality();
-        return count == 0 ? null : new Expirer.Step(rule, changes.toBytes(), () -> expired.increment(count));
+        pass.expired += count;
+return count == 0 ? null : new Expirer.Step(rule, changes.toBytes(), () -> expired.increment(count));
     }
 
     /** Adds the rollups' changes, and gives the rows that one of them fails on. Those count in none. */

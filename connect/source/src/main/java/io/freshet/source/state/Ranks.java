@@ -17,7 +17,7 @@ import java.util.OptionalLong;
 /** Gives a column's values numbers that never fall where the values rise. Whole numbers and times are their own ranks. */
 public final class Ranks {
     private final int column;
-    private final long slack;
+    
     private final boolean isWord;
     private final ValueOrder order;
     private final Padding padding;
@@ -25,12 +25,7 @@ public final class Ranks {
     private final ByteArrayList sortKey = new ByteArrayList();
 
     public Ranks(TableDef table, int column) {
-        this(table, column, 0);
-    }
-
-    /** A bundle has the greatest rank of its rows, but at most the slack above their least. */
-    public Ranks(TableDef table, int column, long slack) {
-        this.slack = slack;
+        
         SqlType type = table.columns().get(column).type();
         this.column = column;
         this.isWord = type.kind().isPlainWord();
@@ -42,7 +37,7 @@ public final class Ranks {
         return column;
     }
 
-    /** That of a stored row's value, or none for NULL or an error. */
+    /** That of a stored row's value, or none for NULL or an error. A bundle has the least of its rows'. */
     public OptionalLong ofRow(Slice stored) {
         if (Bundles.isOne(stored)) {
             return ofBundle(stored);
@@ -61,9 +56,7 @@ public final class Ranks {
                 bundle,
                 (data, offset, _) ->
                         at(data, RowFormat.skip(data, offset, column)).ifPresent(all));
-        return all.getCount() == 0
-                ? OptionalLong.empty()
-                : OptionalLong.of(Math.min(all.getMax(), Math.min(all.getMin(), Long.MAX_VALUE - slack) + slack));
+        return all.getCount() == 0 ? OptionalLong.empty() : OptionalLong.of(all.getMin());
     }
 
     private OptionalLong at(byte[] row, int at) {

@@ -25,7 +25,7 @@ final class ExpiryCommits {
 
     ExpiryCommits(Env env, Housekeeper housekeeper, PrimaryParts parts, Lane lane, BooleanSupplier takesRequests) {
         this.env = env;
-        this.expirer = new Expirer(parts.context().database(), housekeeper, env.metrics());
+        this.expirer = new Expirer(parts.context().database(), housekeeper::wake, env.metrics());
         this.parts = parts;
         this.lane = lane;
         this.takesRequests = takesRequests;

@@ -73,7 +73,7 @@ public final class Intake {
         this.group = group;
         this.tables = tables;
         this.drafts = new DraftReports(env);
-        this.expirer = new Expirer(tables.database(), tables.housekeeper(), env.metrics());
+        this.expirer = new Expirer(tables.database(), tables.housekeeper()::wake, env.metrics());
         this.feeds = newFeeds();
         this.verdicts = new Verdicts(tables.standing());
     }
