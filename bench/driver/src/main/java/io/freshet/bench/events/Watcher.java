@@ -215,7 +215,8 @@ abstract class Watcher {
         }
 
         /** Rows that are due go in any order, so the truck may show an earlier event, or none. */
-        private boolean isGone(int truck) { return shown[truck] < expected[truck] && pings.mayHaveExpired(truck % Pings.FLEETS, expected[truck] - 1);
+        private boolean isGone(int truck) {
+            return shown[truck] < expected[truck] && pings.mayHaveExpired(truck % Pings.FLEETS, expected[truck] - 1);
         }
     }
 }

@@ -46,7 +46,9 @@ public final class Expirer {
                 known.close(known.rule().expiry().column() != rule.expiry().column());
                 known = null;
             }
-            TableExpiry table = known == null ? new TableExpiry(rule, order.unixMicros(), database, onIndexStarted, metrics) : known;
+            TableExpiry table = known == null
+                    ? new TableExpiry(rule, order.unixMicros(), database, onIndexStarted, metrics)
+                    : known;
             table.advanceTo(order.unixMicros());
             byTable.put(rule.table().id(), table);
         }

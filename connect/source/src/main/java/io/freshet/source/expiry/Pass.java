@@ -1,8 +1,8 @@
 package io.freshet.source.expiry;
 
 import io.freshet.plan.ExpiryRule;
-import org.jspecify.annotations.Nullable;
 import io.freshet.source.state.RangeTree;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One walk of a table's range index, up to the last row that had expired when it began. Its counts pace the next, so that no work but that for
@@ -57,8 +57,12 @@ final class Pass {
     /** This one until it has ended and the next is due, and then that. */
     Pass at(long nowMicros) {
         double waste = (double) kept / (KEPT_PER_EXPIRED * expired + KEPT_FOR_FREE);
-        double pause = waste < 1.0 / KEPT_PER_EXPIRED ? 0 : Math.min(sinceLastMicros * waste, (double) rule.lifeMicros() / LIFE_PER_PAUSE);
+        double pause = waste < 1.0 / KEPT_PER_EXPIRED
+                ? 0
+                : Math.min(sinceLastMicros * waste, (double) rule.lifeMicros() / LIFE_PER_PAUSE);
         boolean isSetBack = nowMicros < beganMicros;
-        return isSetBack || (next == null && nowMicros - beganMicros > pause) ? new Pass(rule, nowMicros, isSetBack ? null : this) : this;
+        return isSetBack || (next == null && nowMicros - beganMicros > pause)
+                ? new Pass(rule, nowMicros, isSetBack ? null : this)
+                : this;
     }
 }

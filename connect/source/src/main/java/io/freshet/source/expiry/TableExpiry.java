@@ -51,7 +51,7 @@ final class TableExpiry {
         this.onIndexStarted = onIndexStarted;
         this.metrics = metrics;
         this.ranks = new Ranks(rule.table(), rule.expiry().column());
-this.pass = new Pass(rule, nowMicros);
+        this.pass = new Pass(rule, nowMicros);
         this.foldings = rule.rollups().stream().map(Folding::new).toList();
         this.expired = Counter.builder("freshet.expired.rows")
                 .description("Rows that this leader has let expire")
@@ -85,7 +85,8 @@ this.pass = new Pass(rule, nowMicros);
 
     Expirer.@Nullable Step next(int mostRows) {
         Table table = database.table(rule.table().id());
-        RangeTree.Cursor cursor = indexOf(table).tree().cursor(Check.notNull(pass.next, "a pass"), pass.lastExpired, false);
+        RangeTree.Cursor cursor =
+                indexOf(table).tree().cursor(Check.notNull(pass.next, "a pass"), pass.lastExpired, false);
         List<Slice> keys = new ArrayList<>();
         List<Slice> rows = new ArrayList<>();
         for (long room = (long) mostRows * BYTES_PER_ROW; room > 0 && cursor.next() != null; ) {
@@ -145,13 +146,13 @@ this.pass = new Pass(rule, nowMicros);
             }
             if (staying.size() < unpacked.get(i).size()) {
                 Changes.append(changes, rule.table().id(), keys.get(i), stored.get(i), Bundles.of(staying));
-pass.kept += staying.size();
+                pass.kept += staying.size();
             }
         }
         pass.stuck += failed.cardinality();
         int count = due.size() - failed.cardinality();
         pass.expired += count;
-return count == 0 ? null : new Expirer.Step(rule, changes.toBytes(), () -> expired.increment(count));
+        return count == 0 ? null : new Expirer.Step(rule, changes.toBytes(), () -> expired.increment(count));
     }
 
     /** Adds the rollups' changes, and gives the rows that one of them fails on. Those count in none. */

@@ -17,7 +17,7 @@ import java.util.OptionalLong;
 /** Gives a column's values numbers that never fall where the values rise. Whole numbers and times are their own ranks. */
 public final class Ranks {
     private final int column;
-    
+
     private final boolean isWord;
     private final ValueOrder order;
     private final Padding padding;
@@ -25,7 +25,7 @@ public final class Ranks {
     private final ByteArrayList sortKey = new ByteArrayList();
 
     public Ranks(TableDef table, int column) {
-        
+
         SqlType type = table.columns().get(column).type();
         this.column = column;
         this.isWord = type.kind().isPlainWord();

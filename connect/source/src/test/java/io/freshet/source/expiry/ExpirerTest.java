@@ -1,32 +1,33 @@
 package io.freshet.source.expiry;
 
-import java.util.Arrays;
-import io.freshet.source.log.Bundles;
-import io.freshet.source.log.Changes;
-import io.freshet.plan.ColumnDef;
-import io.freshet.source.state.Database;
-import io.freshet.expr.Datum;
-import io.freshet.plan.Declaration;
-import io.freshet.source.ExpiryOrder;
-import io.freshet.plan.ExpiryRule;
-import io.freshet.expr.value.Interval;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import io.freshet.plan.Property;
-import java.util.Random;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
+import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
-import io.freshet.plan.TableDef;
+import io.freshet.expr.value.Interval;
 import io.freshet.expr.value.Times;
+import io.freshet.plan.ColumnDef;
+import io.freshet.plan.Declaration;
+import io.freshet.plan.ExpiryRule;
+import io.freshet.plan.Property;
+import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.freshet.source.ExpiryOrder;
+import io.freshet.source.log.Bundles;
+import io.freshet.source.log.Changes;
+import io.freshet.source.log.LogPoint;
+import io.freshet.source.state.Database;
+import io.freshet.source.state.Ranks;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import io.freshet.source.state.Ranks;
-import io.freshet.source.log.LogPoint;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 
 /** What expiry costs, by the bytes that it logs and the steps that it takes. */
 class ExpirerTest {
@@ -35,9 +36,11 @@ class ExpirerTest {
     private static final int ROWS = 600_000;
     private static final long MICROS_PER_ROW = 1000;
 
-    private static final TableDef TABLE = new TableDef(1, "s", "t", List.of(ColumnDef.of("at", SqlType.TIMESTAMPTZ)), List.of())
+    private static final TableDef TABLE = new TableDef(
+                    1, "s", "t", List.of(ColumnDef.of("at", SqlType.TIMESTAMPTZ)), List.of())
             .with(Upstream.declared(1, 1, new Declaration(Map.of(), Datum.NULL, 2, Declaration.Kind.RECORDS, true)));
-    private static final ExpiryRule RULE = new ExpiryRule(TABLE, new Property.Expiry(1, 0, Interval.of(0, 0, LIFE).toDatum()), List.of());
+    private static final ExpiryRule RULE = new ExpiryRule(
+            TABLE, new Property.Expiry(1, 0, Interval.of(0, 0, LIFE).toDatum()), List.of());
 
     private final Database database = new Database(Database.Use.REPLICA, new LogPoint(0, 0, 0));
 
@@ -46,10 +49,17 @@ class ExpirerTest {
     @CsvSource({"1, 3, 0.25", "5000000, 25, 15", "300000000, 25, 113"})
     void bundlesAreWrittenAgainOnlyAFewTimes(long disorderMicros, int mostTimes, double mostSecondsLate) {
         Random random = new Random(1);
-        long[] times = LongStream.range(0, ROWS).map(row -> row * MICROS_PER_ROW + random.nextLong(disorderMicros)).toArray();
+        long[] times = LongStream.range(0, ROWS)
+                .map(row -> row * MICROS_PER_ROW + random.nextLong(disorderMicros))
+                .toArray();
         RowBuilder inserts = new RowBuilder();
         for (int row = 0; row < ROWS; row++) {
-            Changes.append(inserts, 1, Slice.of(new RowBuilder().addWord(row)), null, Slice.of(new RowBuilder().addWord(times[row] + Times.UNIX_EPOCH)));
+            Changes.append(
+                    inserts,
+                    1,
+                    Slice.of(new RowBuilder().addWord(row)),
+                    null,
+                    Slice.of(new RowBuilder().addWord(times[row] + Times.UNIX_EPOCH)));
         }
         RowBuilder bundles = new RowBuilder();
         Bundles.pack(Changes.of(inserts.toBytes()), 1, bundles);
@@ -70,7 +80,8 @@ class ExpirerTest {
             }
             int gone = ROWS - (int) database.table(1).rowCount();
             assertThat(gone == 0 ? -1 : times[gone - 1]).isLessThan(cutoff);
-            assertThat(gone == ROWS ? cutoff : times[gone]).isGreaterThanOrEqualTo(cutoff - (long) (mostSecondsLate * SECOND));
+            assertThat(gone == ROWS ? cutoff : times[gone])
+                    .isGreaterThanOrEqualTo(cutoff - (long) (mostSecondsLate * SECOND));
         }
         System.out.println("TIMES " + disorderMicros + " " + (double) logged / bundles.length());
         assertThat(logged).isLessThan((long) mostTimes * bundles.length());
