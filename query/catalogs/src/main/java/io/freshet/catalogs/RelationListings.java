@@ -1,5 +1,8 @@
 package io.freshet.catalogs;
 
+import io.freshet.plan.Catalog;
+import org.jspecify.annotations.Nullable;
+import io.freshet.plan.Property;
 import io.freshet.plan.InlinedDef;
 import io.freshet.plan.SortKey;
 import io.freshet.sql.rel.Lists;
@@ -63,10 +66,7 @@ final class RelationListings {
     private static void relation(Image image, Relation relation, Sheet sheet) {
         boolean isIndex = relation.kind() == Relation.INDEX;
         boolean isPart = isIndex || relation.kind() == Relation.SEQUENCE;
-        boolean asInvoker = image.catalog
-                .inlined(relation.id())
-                .filter(InlinedDef::asInvoker)
-                .isPresent();
+        
         sheet.row()
                 .set("oid", relation.oid())
                 .set("relname", relation.name())
@@ -82,7 +82,17 @@ final class RelationListings {
                 .set("relreplident", isPart || relation.kind() == Relation.VIEW || relation.isBuiltIn() ? 'n' : 'd')
                 .set("relispopulated", true)
                 .set("relacl", isPart ? null : Grants.ofRelation(image, relation))
-                .set("reloptions", asInvoker ? List.of("security_invoker=true") : null);
+                .set("reloptions", isPart ? null : optionsOf(relation.id(), image.catalog));
+    }
+
+    private static @Nullable List<String> optionsOf(long relation, Catalog catalog) {
+        if (catalog.inlined(relation).filter(InlinedDef::asInvoker).isPresent()) {
+            return List.of("security_invoker=true");
+        }
+        return Property.Expiry.of(relation, catalog)
+                .flatMap(expiry -> catalog.tableOfRelation(relation).map(expiry::options))
+                .map(options -> options.entrySet().stream().map(Object::toString).sorted().toList())
+                .orElse(null);
     }
 
     private static void attribute(Relation relation, Relation.Column column, Sheet sheet) {

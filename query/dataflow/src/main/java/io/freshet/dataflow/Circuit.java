@@ -1,5 +1,6 @@
 package io.freshet.dataflow;
 
+import io.freshet.dataflow.graph.AppendOnly;
 import io.freshet.core.Check;
 import io.freshet.core.Hashing;
 import io.freshet.core.KeyRange;
@@ -74,7 +75,7 @@ final class Circuit {
     Circuit(Program program, KeyRange here, Workspace workspace, Evictions evictions, Set<Node> growing) {
         this.here = here;
         this.growing = growing;
-        this.appendOnly = AppendOnly.in(program);
+        this.appendOnly = AppendOnly.among(program.steps().stream().map(Program.Step::node).toList());
         this.workspace = workspace;
         this.clock = new ClockOperator(workspace.store());
         this.stages = Stream.generate(() -> new Stage(new ArrayList<>(), new Outbox(here.count())))

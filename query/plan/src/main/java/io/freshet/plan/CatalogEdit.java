@@ -270,7 +270,7 @@ final class CatalogEdit {
             next.replacements.force(source.name(), change, next.version(), tables);
         }
         if (change.lost() != null) {
-            next.replacements.freezeRetired(tables::awaitsCopy);
+            next.replacements.freezeRetired(tables::cannotStep);
         }
     }
 

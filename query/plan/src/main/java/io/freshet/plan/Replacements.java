@@ -393,7 +393,7 @@ public final class Replacements {
         Set<Long> forced = relationsOf(views);
         switches().stream()
                 .filter(members -> members.stream().anyMatch(draft -> forced.contains(draft.relation())))
-                .forEach(members -> freezeOrClose(members, awaitsCopy.and(_ -> freezes)));
+                .forEach(members -> freezeOrClose(members, view -> freezes && tables.cannotStep(view)));
     }
 
     /** The relations whose drafts would share a switch with these definitions: they, their readers, and what any of those reads. */
@@ -420,16 +420,16 @@ public final class Replacements {
         return view.plan().find(Plan.ViewScan.class).stream().map(Plan.ViewScan::relation);
     }
 
-    private void freezeOrClose(List<ViewDef> members, Predicate<ViewDef> awaitsCopy) {
+    private void freezeOrClose(List<ViewDef> members, Predicate<ViewDef> cannotStep) {
         List<ViewDef> present =
                 members.stream().map(draft -> named.require(draft.scan())).toList();
-        if (members.stream().anyMatch(awaitsCopy.or(this::replacesFrozen))
+        if (members.stream().anyMatch(cannotStep.or(this::replacesFrozen))
                 && Stream.concat(present.stream(), members.stream())
                         .allMatch(view -> view.failure() == null && view.isOfThisDialect())) {
             present.forEach(view -> frozen.add(view.id()));
         } else {
             members.forEach(draft -> closing.add(draft.id()));
-            present.stream().filter(awaitsCopy).forEach(view -> frozen.add(view.id()));
+            present.stream().filter(cannotStep).forEach(view -> frozen.add(view.id()));
         }
     }
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * row may have fewer values than a revision has columns (see {@link Padding}), or more.
  *
  * @param id a random 63-bit number that tells this table from any earlier one of the same name
- * @param primaryKey the places of the key's columns, which are all NOT NULL; empty only for a table of PostgreSQL's
+ * @param primaryKey the places of the key's columns, which are all NOT NULL but in a rollup; empty only for a table of PostgreSQL's
  *     whose rows may be duplicates
  * @param backfill for each of the last columns, which were added later, its value in the rows that lack it
  * @param dropped the places of the dropped columns

@@ -31,7 +31,7 @@ final class TableShape {
         this.notNull = new boolean[definition.columns().size()];
         for (int column = 0; column < notNull.length; column++) {
             notNull[column] = definition.columns().get(column).notNull()
-                    || definition.primaryKey().contains(column);
+                    ;
         }
     }
 

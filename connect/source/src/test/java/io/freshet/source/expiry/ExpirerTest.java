@@ -83,7 +83,6 @@ class ExpirerTest {
             assertThat(gone == ROWS ? cutoff : times[gone])
                     .isGreaterThanOrEqualTo(cutoff - (long) (mostSecondsLate * SECOND));
         }
-        System.out.println("TIMES " + disorderMicros + " " + (double) logged / bundles.length());
         assertThat(logged).isLessThan((long) mostTimes * bundles.length());
     }
 }

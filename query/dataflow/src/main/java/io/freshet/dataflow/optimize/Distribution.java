@@ -1,5 +1,6 @@
 package io.freshet.dataflow.optimize;
 
+import io.freshet.dataflow.graph.AppendOnly;
 import io.freshet.dataflow.graph.Fold;
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.JoinKey;
@@ -115,8 +116,8 @@ final class Distribution {
 
     private Node topK(Op.TopK top, Node input) {
         Op local = new Op.TopK(top.partition(), top.order(), top.tagColumn(), top.limits(), false, top.ties());
-        boolean twice = !isGrouped(input, top.partition())
-                && reduces(input, top.partition(), top.limits().getFirst());
+        // A first stage takes its rows back, so the second would have to keep them all.
+        boolean twice = !isGrouped(input, top.partition()) && reduces(input, top.partition(), top.limits().getFirst()) && (top.partition().isEmpty() || !AppendOnly.holdsFor(input));
         return inPlace(top, grouped(twice ? graph.add(local, input) : input, top.partition()));
     }
 

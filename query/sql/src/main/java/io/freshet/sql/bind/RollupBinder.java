@@ -115,7 +115,7 @@ final class RollupBinder {
         List<Expr> values = new ArrayList<>();
         List<Expr> merges = new ArrayList<>();
         for (Expr output : outputs) {
-            if (!(output instanceof Expr.Column(int place, SqlType type))) {
+            if (!(bare(output) instanceof Expr.Column(int place, SqlType type))) {
                 throw refusal("each result must be a bare aggregate, or what it groups by");
             }
             AggregateCall call = place < groups.keys().size()
@@ -142,6 +142,16 @@ final class RollupBinder {
                         .<CatalogChange>flatMap(List::stream)
                         .toList(),
                 List.of());
+    }
+
+    /** A string's aggregate is given its argument's type and collation again. */
+    private static Expr bare(Expr output) {
+        return output instanceof Expr.Cast(Expr operand, SqlType type, boolean _)
+                        && type.kind().isString()
+                        && operand.type().kind() == type.kind()
+                        && type.equals(type.withoutModifier())
+                ? bare(operand)
+                : output;
     }
 
     private TableDef tableOf(QualifiedName name, List<ColumnDef> columns, List<Integer> key, TableDef from) {

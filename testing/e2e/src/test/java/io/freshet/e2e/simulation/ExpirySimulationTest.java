@@ -192,6 +192,25 @@ class ExpirySimulationTest {
     }
 
     @Test
+    void totalsOfOtherTypesAreThoseOfTheQuery() {
+        start(1);
+        String query = """
+                SELECT nullif(truck, 1) AS truck, min(chr(km + 60) COLLATE "en-x-icu") a, max(km::varchar(3)) b, max(km::char(3)) c, min(ARRAY[km]) d, sum(km * interval '1 h') e
+                FROM a.pings GROUP BY 1""";
+        succeed("CREATE TABLE a.past ON EXPIRY AS " + query);
+        succeed("INSERT INTO a.pings SELECT g, g % 2, '2001-01-01', 5 + g * 7 % 55 FROM generate_series(1, 40) g WHERE (5 + g * 7 % 55) NOT BETWEEN 31 AND 36");
+        succeed(query + " ORDER BY 1");
+        List<List<String>> expected = List.copyOf(client.rows);
+        succeed(EXPIRE);
+        sim.runFor(Duration.ofSeconds(2));
+        succeed("UPDATE a.past SET e = e WHERE truck IS NULL");
+        succeed("TABLE a.past ORDER BY 1");
+        assertThat(client.rows).isEqualTo(expected).hasSize(2);
+        assertThat(client.run("INSERT INTO a.past (truck) VALUES (NULL)").state()).isEqualTo("23505");
+        assertThat(succeed("SELECT reloptions FROM pg_class WHERE relname = 'pings'")).isEqualTo("{expire_after=01:00:00,expire_by=at}");
+    }
+
+    @Test
     void aRowThatItsRollupFailsOnStaysAndHoldsUpNoOther() {
         start(1);
         succeed("CREATE TABLE a.past ON EXPIRY AS SELECT truck, sum(100 / km) FROM a.pings GROUP BY 1;" + EXPIRE);
