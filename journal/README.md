@@ -25,6 +25,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [The consensus library](consensus-library.md)
 - [A source whose partitions have no order](kafka-source.md)
 - [Half a million events a second](kafka-throughput.md)
+- [Append tables in bundles](append-tables.md)
 - [Rows that expire, and totals that don't](expiry.md)
 - [A built-in source for a running cluster](adding-a-source.md)
 - [Transactions on a serial primary](transactions.md)
