@@ -1,12 +1,12 @@
 package io.freshet.catalogs;
 
 import io.freshet.plan.Catalog;
-import org.jspecify.annotations.Nullable;
-import io.freshet.plan.Property;
 import io.freshet.plan.InlinedDef;
+import io.freshet.plan.Property;
 import io.freshet.plan.SortKey;
 import io.freshet.sql.rel.Lists;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What {@code pg_catalog} shows of schemas, tables, views, their columns and their indexes. */
 final class RelationListings {
@@ -66,7 +66,7 @@ final class RelationListings {
     private static void relation(Image image, Relation relation, Sheet sheet) {
         boolean isIndex = relation.kind() == Relation.INDEX;
         boolean isPart = isIndex || relation.kind() == Relation.SEQUENCE;
-        
+
         sheet.row()
                 .set("oid", relation.oid())
                 .set("relname", relation.name())
@@ -91,7 +91,10 @@ final class RelationListings {
         }
         return Property.Expiry.of(relation, catalog)
                 .flatMap(expiry -> catalog.tableOfRelation(relation).map(expiry::options))
-                .map(options -> options.entrySet().stream().map(Object::toString).sorted().toList())
+                .map(options -> options.entrySet().stream()
+                        .map(Object::toString)
+                        .sorted()
+                        .toList())
                 .orElse(null);
     }
 

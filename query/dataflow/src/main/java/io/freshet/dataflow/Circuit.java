@@ -1,11 +1,11 @@
 package io.freshet.dataflow;
 
-import io.freshet.dataflow.graph.AppendOnly;
 import io.freshet.core.Check;
 import io.freshet.core.Hashing;
 import io.freshet.core.KeyRange;
 import io.freshet.core.row.RowBatch;
 import io.freshet.dataflow.batch.Layout;
+import io.freshet.dataflow.graph.AppendOnly;
 import io.freshet.dataflow.graph.Band;
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.JoinKey;
@@ -75,7 +75,8 @@ final class Circuit {
     Circuit(Program program, KeyRange here, Workspace workspace, Evictions evictions, Set<Node> growing) {
         this.here = here;
         this.growing = growing;
-        this.appendOnly = AppendOnly.among(program.steps().stream().map(Program.Step::node).toList());
+        this.appendOnly = AppendOnly.among(
+                program.steps().stream().map(Program.Step::node).toList());
         this.workspace = workspace;
         this.clock = new ClockOperator(workspace.store());
         this.stages = Stream.generate(() -> new Stage(new ArrayList<>(), new Outbox(here.count())))

@@ -125,7 +125,11 @@ public final class FollowedTables {
     /** Whether the log may now have changes that the view's plan can't follow: a copy's rows, or deletes where it counts on none. */
     public boolean cannotStep(ViewDef view) {
         return awaitsCopy(view)
-                || tablesOf(view).stream().anyMatch(bound -> bound.onlyGrows() && catalog.table(bound.id()).filter(now -> !now.onlyGrows()).isPresent());
+                || tablesOf(view).stream()
+                        .anyMatch(bound -> bound.onlyGrows()
+                                && catalog.table(bound.id())
+                                        .filter(now -> !now.onlyGrows())
+                                        .isPresent());
     }
 
     public boolean isReadyAt(TableDef bound, Frontier frontier) {

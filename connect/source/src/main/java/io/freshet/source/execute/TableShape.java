@@ -30,8 +30,7 @@ final class TableShape {
         this.hasSerialKey = definition.hasSerialKey();
         this.notNull = new boolean[definition.columns().size()];
         for (int column = 0; column < notNull.length; column++) {
-            notNull[column] = definition.columns().get(column).notNull()
-                    ;
+            notNull[column] = definition.columns().get(column).notNull();
         }
     }
 

@@ -1,9 +1,9 @@
 package io.freshet.dataflow.graph;
 
+import io.freshet.plan.Plan;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import io.freshet.plan.Plan;
 
 /**
  * Finds the nodes of views that never take a row back, since their rows are the events of a topic. The latest row of each key then

@@ -117,7 +117,9 @@ final class Distribution {
     private Node topK(Op.TopK top, Node input) {
         Op local = new Op.TopK(top.partition(), top.order(), top.tagColumn(), top.limits(), false, top.ties());
         // A first stage takes its rows back, so the second would have to keep them all.
-        boolean twice = !isGrouped(input, top.partition()) && reduces(input, top.partition(), top.limits().getFirst()) && (top.partition().isEmpty() || !AppendOnly.holdsFor(input));
+        boolean twice = !isGrouped(input, top.partition())
+                && reduces(input, top.partition(), top.limits().getFirst())
+                && (top.partition().isEmpty() || !AppendOnly.holdsFor(input));
         return inPlace(top, grouped(twice ? graph.add(local, input) : input, top.partition()));
     }
 

@@ -198,7 +198,8 @@ class ExpirySimulationTest {
                 SELECT nullif(truck, 1) AS truck, min(chr(km + 60) COLLATE "en-x-icu") a, max(km::varchar(3)) b, max(km::char(3)) c, min(ARRAY[km]) d, sum(km * interval '1 h') e
                 FROM a.pings GROUP BY 1""";
         succeed("CREATE TABLE a.past ON EXPIRY AS " + query);
-        succeed("INSERT INTO a.pings SELECT g, g % 2, '2001-01-01', 5 + g * 7 % 55 FROM generate_series(1, 40) g WHERE (5 + g * 7 % 55) NOT BETWEEN 31 AND 36");
+        succeed(
+                "INSERT INTO a.pings SELECT g, g % 2, '2001-01-01', 5 + g * 7 % 55 FROM generate_series(1, 40) g WHERE (5 + g * 7 % 55) NOT BETWEEN 31 AND 36");
         succeed(query + " ORDER BY 1");
         List<List<String>> expected = List.copyOf(client.rows);
         succeed(EXPIRE);
@@ -206,8 +207,10 @@ class ExpirySimulationTest {
         succeed("UPDATE a.past SET e = e WHERE truck IS NULL");
         succeed("TABLE a.past ORDER BY 1");
         assertThat(client.rows).isEqualTo(expected).hasSize(2);
-        assertThat(client.run("INSERT INTO a.past (truck) VALUES (NULL)").state()).isEqualTo("23505");
-        assertThat(succeed("SELECT reloptions FROM pg_class WHERE relname = 'pings'")).isEqualTo("{expire_after=01:00:00,expire_by=at}");
+        assertThat(client.run("INSERT INTO a.past (truck) VALUES (NULL)").state())
+                .isEqualTo("23505");
+        assertThat(succeed("SELECT reloptions FROM pg_class WHERE relname = 'pings'"))
+                .isEqualTo("{expire_after=01:00:00,expire_by=at}");
     }
 
     @Test
