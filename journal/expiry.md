@@ -53,3 +53,11 @@ Both are ordinary tables of one log, so every frontier, backup and failover has 
 The costs: the user writes the `UNION ALL`, only four aggregates fold, and a rollup can't join.
 
 A row on which the rollup fails stays in its table. Dropping it would lose a total in silence, and stopping would let one bad row fill the disk. An upsert table gets no rollup, since `RESYNC` reads its old rows again.
+
+## What it costs
+
+Deleting 100 rows of 2 million by a range took 6 ms from a Python client, against 2 s before, once the second such statement had started an index. The first after a load of 1.9 million rows took 0.43 s.
+
+**The hour at 50,000 events a second was not finished.** It ran on seven cores of a machine that other work kept at a load of 60 to 370, with events expiring after five minutes into a rollup. From its 10th minute to its 37th the
+cluster and its broker had between 11.3 and 15.1 GB on disk, with no trend. Most of that is the replicas' 15 minutes of log, and the latest-position view, which keeps every event that has yet to expire. Then the starved
+capture nodes held 20 elections in seven minutes, the views fell over six minutes behind, and it was stopped at 20 GB. No frontier had been wrong. It says nothing of freshness, and memory was not recorded.
