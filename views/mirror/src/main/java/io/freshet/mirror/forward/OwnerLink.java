@@ -61,6 +61,10 @@ final class OwnerLink implements Link.Listener<Forwarding.Reply> {
         this.link = env.network().connect(gateway, Forwarding.PROTOCOL, this);
     }
 
+    String gateway() {
+        return gateway;
+    }
+
     Fitness fitnessFor(int shard) {
         if (quietTicks >= SILENT_TICKS || behindTicks >= BEHIND_TICKS) {
             return Fitness.GONE;

@@ -1,5 +1,7 @@
 package io.freshet.mirror.forward;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import io.freshet.mirror.follow.Owners;
 import io.freshet.mirror.forward.OwnerLink.Fitness;
 import java.util.LinkedHashSet;
@@ -8,6 +10,8 @@ import java.util.Set;
 
 /** The calls for views that have the same shard and owners, and the one gateway that serves them now. */
 final class Route {
+    private static final Logger LOG = LoggerFactory.getLogger(Route.class);
+
     /** Two owners lose and find a shard's leader together, but their pulses tell of it at different times. */
     private static final int POOR_TICKS = 8;
     /** A gateway that is back must last this long before it is given its calls again. */
@@ -68,6 +72,9 @@ final class Route {
             case GOOD -> RETURN_TICKS;
         };
         if (worseTicks > patience) {
+            if (!calls.isEmpty()) {
+                LOG.info("{} calls for views of shard {} move from {}, which is {}, to {}", calls.size(), shard, chosen.gateway(), chosen.fitnessFor(shard), best.gateway());
+            }
             calls.forEach(chosen::cancel);
             calls.forEach(best::open);
             chosen = best;
