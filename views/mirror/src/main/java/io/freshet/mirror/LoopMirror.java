@@ -9,6 +9,7 @@ import io.freshet.expr.Expr;
 import io.freshet.mirror.contents.Filter;
 import io.freshet.mirror.contents.ViewContents;
 import io.freshet.mirror.delivery.Backlog;
+import io.freshet.mirror.delivery.FanOut;
 import io.freshet.mirror.delivery.Subscriber;
 import io.freshet.mirror.follow.MirrorLoops;
 import io.freshet.mirror.follow.ShardFeeds;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A mirror that follows every view that it is asked for. It carries calls from any thread onto its loops. */
@@ -38,6 +40,7 @@ public final class LoopMirror implements Mirror {
     private final Env env;
 
     private final Backlog backlog;
+    private final Map<ShardFeeds, FanOut> fanOuts;
     private @Nullable StoreInspector inspector;
 
     /** Starts its loops. */
@@ -45,6 +48,7 @@ public final class LoopMirror implements Mirror {
         this.loops = new MirrorLoops(node);
         this.env = loops.all().getFirst().env();
         this.backlog = new Backlog(env.config().get(ClusterSetting.MIRROR_BACKLOG_BYTES));
+        this.fanOuts = loops.all().stream().collect(Collectors.toMap(loop -> loop, _ -> new FanOut(env.nanoTime())));
         env.execute(() -> inspector = new StoreInspector(env));
     }
 
@@ -78,7 +82,14 @@ public final class LoopMirror implements Mirror {
     /** The same, but if {@code had} is not null, it carries on a subscription that another mirror has served up to that moment. */
     public Subscriber subscribe(SubscriptionRequest request, @Nullable Moment had, Runnable onReady) {
         ShardFeeds loop = loops.of(ViewRef.of(request.view()));
-        Subscriber subscriber = new Subscriber(loop.env(), request, had, loop::of, backlog, onReady);
+        Subscriber subscriber = new Subscriber(
+                loop.env(),
+                request,
+                had,
+                loop::of,
+                backlog,
+                Check.notNull(fanOuts.get(loop), "a loop's budget"),
+                onReady);
         loop.env().execute(subscriber::start);
         return subscriber;
     }

@@ -18,7 +18,7 @@ public interface Subscription extends AutoCloseable {
     @Nullable
     Moment latest();
 
-    /** A moment up to which no step has changed its rows since the last update that was pulled, or null if none is known. */
+    /** A moment up to which no step has changed its rows since the last update that was pulled, or null if none is known, as none is of merged steps. */
     default @Nullable Moment reached() {
         return null;
     }

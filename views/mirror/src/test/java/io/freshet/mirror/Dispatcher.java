@@ -50,9 +50,10 @@ final class Dispatcher {
             moment = null;
         }
         subscription = cluster.mirror(gateway)
-                .subscribe(
-                        new SubscriptionRequest(view, where.expr(), after, Frontier.EMPTY, interval, steps),
-                        () -> cluster.sim.after(Duration.ZERO, this::pull));
+                .subscribe(new SubscriptionRequest(view, where.expr(), after, Frontier.EMPTY, interval, steps), () -> {
+                    cluster.noteWake();
+                    cluster.sim.after(Duration.ZERO, this::pull);
+                });
         return this;
     }
 

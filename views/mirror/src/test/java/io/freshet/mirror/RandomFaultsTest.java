@@ -54,6 +54,14 @@ class RandomFaultsTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
+    void andWhereGatewaysAreShortOfTime(long seed) {
+        start(seed, 2 + (int) (seed % 2));
+        cluster.setWakeCost(Duration.ofMillis(5));
+        survive();
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
     void andWhileAShadowPreparesTheBigSteps(long seed) {
         start(seed, 2 + (int) (seed % 3));
         cluster.startShadow(4, views.subList(0, 5));
@@ -99,6 +107,7 @@ class RandomFaultsTest {
             cluster.sim.runFor(StoreCluster.STEP);
         }
         faults.stop();
+        cluster.setWakeCost(Duration.ZERO);
         if (hasShadow) {
             cluster.sim.node("worker-4").instance(FakeShadow.class).setComputing(true);
         }

@@ -74,6 +74,43 @@ class StepsTest {
         assertThat(staying).hasSize(10).allMatch(Dispatcher::isCurrent).noneMatch(Dispatcher::isSlowed);
     }
 
+    @Test
+    void aGatewayThatIsShortOfTimeMergesStepsAndRecovers() {
+        start(many);
+        List<Dispatcher> crowd = IntStream.range(0, 100)
+                .mapToObj(id -> new Dispatcher(cluster, many, Where.id(id % 50), id % 3 == 0 ? Duration.ZERO : SECOND)
+                        .connect(1))
+                .toList();
+        Dispatcher witness = new Dispatcher(cluster, many, Where.id(70), SECOND)
+                .needing(Steps.EVERY)
+                .connect(2);
+        Dispatcher every = new Dispatcher(cluster, many, Where.id(70), SECOND)
+                .needing(Steps.EVERY)
+                .connect(1);
+        cluster.runSeconds(3);
+        long from = cluster.latest().seq();
+        long usual = updatesInSeconds(crowd, 5);
+
+        cluster.setWakeCost(Duration.ofMillis(1));
+        cluster.runSeconds(3);
+        crowd.forEach(Dispatcher::takeWorstLag);
+        assertThat(updatesInSeconds(crowd, 5)).isBetween(usual / 40, usual / 4);
+        assertThat(crowd).allMatch(each -> each.takeWorstLag().compareTo(SECOND) < 0);
+
+        cluster.setWakeCost(Duration.ZERO);
+        cluster.runSeconds(2);
+        assertThat(updatesInSeconds(crowd, 5)).isGreaterThan(usual * 9 / 10);
+        cluster.setWriting(false);
+        cluster.runSeconds(1);
+        assertThat(changesAfter(every, from)).hasSizeGreaterThan(300).isEqualTo(changesAfter(witness, from));
+    }
+
+    private long updatesInSeconds(List<Dispatcher> crowd, int seconds) {
+        crowd.forEach(each -> each.updates.clear());
+        cluster.runSeconds(seconds);
+        return crowd.stream().mapToLong(each -> each.updates.size()).sum();
+    }
+
     private void start(ViewDef view) {
         cluster.declare(List.of(view));
         cluster.startWorker(1, List.of(view), 1);

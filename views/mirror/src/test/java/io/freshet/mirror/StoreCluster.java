@@ -8,6 +8,7 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.ForwardingEnv;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.ClusterConfig;
@@ -39,6 +40,8 @@ final class StoreCluster {
     private final StoreAdmin admin;
     private Catalog catalog = Catalog.empty(List.of(Oracle.SOURCE));
     private long catalogVersion;
+    private long wakeNanos;
+    private long spentNanos;
     private boolean writing = true;
     private boolean sourceIsUp = true;
 
@@ -134,6 +137,31 @@ final class StoreCluster {
         writing = isWriting;
     }
 
+    /** From now on, waking a subscriber moves the gateways' clocks on by so much, as if they were short of cores. */
+    void setWakeCost(Duration cost) {
+        wakeNanos = cost.toNanos();
+    }
+
+    void noteWake() {
+        spentNanos += wakeNanos;
+    }
+
+    private final class Spending extends ForwardingEnv {
+        Spending(Env loop) {
+            super(loop);
+        }
+
+        @Override
+        public long nanoTime() {
+            return super.nanoTime() + spentNanos;
+        }
+
+        @Override
+        public Env fork(String name) {
+            return new Spending(super.fork(name));
+        }
+    }
+
     /** While this is off, no moment is taken. */
     void setSourceUp(boolean isUp) {
         sourceIsUp = isUp;
@@ -165,7 +193,7 @@ final class StoreCluster {
     }
 
     private Gateway startGateway(Env env) {
-        Mirror mirror = ForwardingMirror.start(env);
+        Mirror mirror = ForwardingMirror.start(new Spending(env));
         mirror.adopt(catalog);
         return new Gateway(mirror);
     }

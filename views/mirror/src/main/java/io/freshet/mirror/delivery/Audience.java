@@ -1,5 +1,6 @@
 package io.freshet.mirror.delivery;
 
+import io.freshet.core.Check;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
@@ -13,6 +14,7 @@ import io.freshet.mirror.contents.ViewContents;
 import io.freshet.mirror.follow.FollowedView;
 import io.freshet.mirror.follow.Watcher;
 import io.freshet.runtime.Env;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -33,7 +35,11 @@ final class Audience implements Watcher {
     private final StepBudget budget;
     private final SlowLane slowLane;
     private final FirstScans firstScans;
+    private final FanOut fanOut;
     private final List<Topic> changed = new ArrayList<>();
+
+    /** While the loop is short of time, the topics that may hold steps back, up to {@link #published}. Otherwise null. */
+    private @Nullable List<Topic> holding;
 
     /** The pieces of the present step, for the slow lane. */
     private final List<RowBatch> pieces = new ArrayList<>();
@@ -51,7 +57,8 @@ final class Audience implements Watcher {
     /** What a subscriber already has: nothing, or the rows of some definition of the view at a frontier. */
     record Start(Filter filter, long definition, @Nullable Frontier after) {}
 
-    Audience(Env env, FollowedView view) {
+    Audience(Env env, FollowedView view, FanOut fanOut) {
+        this.fanOut = fanOut;
         this.env = env;
         this.view = view;
         this.budget = new StepBudget(new WasteBudget(env.nanoTime()));
@@ -72,6 +79,7 @@ final class Audience implements Watcher {
     /** Adds a subscriber, whose first update is the answer to this query. */
     void join(Subscriber subscriber, Start start, Supplier<Query> query, Moment moment) {
         Topic topic = topics.computeIfAbsent(start.filter, this::openTopic);
+        release(topic);
         topic.add(subscriber);
         subscriber.setTopic(topic);
         SharedAnswer known = firstUpdates.get(start);
@@ -116,6 +124,59 @@ final class Audience implements Watcher {
         }
     }
 
+    /** Sends what the topic has held back. That must come before anything else is sent to its subscribers. */
+    void release(Topic topic) {
+        if (topic.isHolding()) {
+            topic.release(Check.notNull(published, "the moment of a held step"), env.nanoTime());
+        }
+    }
+
+    private void releaseAll() {
+        List<Topic> all = holding;
+        holding = null;
+        if (all != null) {
+            all.forEach(this::release);
+        }
+    }
+
+    private void holdIfShortOfTime(long now) {
+        long wait = holding == null ? fanOut.waitNanos(now) : 0;
+        if (wait > 0) {
+            holding = new ArrayList<>();
+            env.schedule(Duration.ofNanos(wait), this::endHolding);
+        }
+    }
+
+    private void endHolding() {
+        Moment moment = published;
+        if (holding != null && moment != null) {
+            long now = env.nanoTime();
+            releaseAll();
+            tellDue(moment, now);
+            fanOut.spend(now, env.nanoTime());
+        }
+    }
+
+    private void publish(Topic topic, Moment moment, long now) {
+        boolean wasHolding = topic.isHolding();
+        if (holding == null || !topic.hold()) {
+            release(topic);
+            topic.publish(env, moment, now, budget);
+        } else if (!wasHolding) {
+            holding.add(topic);
+        }
+    }
+
+    private void tellDue(Moment moment, long now) {
+        for (Subscriber subscriber : due.toArray(Subscriber[]::new)) {
+            if (!subscriber.hasReached(moment)
+                    && !subscriber.isSlowed()
+                    && (holding == null || !subscriber.takesMergedSteps())) {
+                subscriber.send(quietUpdate(moment), moment, now);
+            }
+        }
+    }
+
     /** The update that brings this moment and no rows. */
     Mailbox.Entry quietUpdate(Moment moment) {
         if (quiet == null || !moment.equals(quietMoment)) {
@@ -140,6 +201,7 @@ final class Audience implements Watcher {
 
     @Override
     public void onBigStep(Changes difference, Moment moment) {
+        releaseAll();
         firstUpdates.clear();
         SqlError error = view.contents().error();
         if (error != null) {
@@ -166,14 +228,12 @@ final class Audience implements Watcher {
             return;
         }
         long now = env.nanoTime();
-        changed.forEach(topic -> topic.publish(env, moment, now, budget));
+        holdIfShortOfTime(now);
+        changed.forEach(topic -> publish(topic, moment, now));
         changed.clear();
         published = moment;
-        for (Subscriber subscriber : due.toArray(Subscriber[]::new)) {
-            if (!subscriber.hasReached(moment) && !subscriber.isSlowed()) {
-                subscriber.send(quietUpdate(moment), moment, now);
-            }
-        }
+        tellDue(moment, now);
+        fanOut.spend(now, env.nanoTime());
     }
 
     /** Passes the step to the slow lane, with the topics that have overspent in it. */
@@ -186,6 +246,7 @@ final class Audience implements Watcher {
             changed.removeIf(Topic::isSlowed);
         }
         for (Topic topic : slowed) {
+            release(topic);
             closeTopic(topic);
             topic.discard();
             topic.subscribers().forEach(Subscriber::slowDown);
@@ -212,6 +273,7 @@ final class Audience implements Watcher {
 
     @Override
     public void onReplaced(ViewContents previous, Moment moment) {
+        releaseAll();
         firstUpdates.clear();
         slowLane.release();
         List.copyOf(topics.values())
@@ -226,12 +288,14 @@ final class Audience implements Watcher {
 
     @Override
     public void onDropped(SqlError error) {
+        releaseAll();
         List.copyOf(topics.values()).forEach(topic -> topic.end(error));
         slowLane.topics().forEach(topic -> topic.end(error));
     }
 
     @Override
     public void onClosed() {
+        releaseAll();
         onInterrupted();
         slowLane.release();
         List.copyOf(topics.values()).forEach(Topic::rejoin);

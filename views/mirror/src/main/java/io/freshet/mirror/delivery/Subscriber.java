@@ -42,6 +42,7 @@ public final class Subscriber implements Subscription, Request {
     private final SubscriptionRequest request;
     private final Function<ViewRef, ShardFeed> feeds;
     private final Mailbox mailbox;
+    private final FanOut fanOut;
     private final long intervalNanos;
 
     /** The one that it follows now, which changes when the view is replaced. */
@@ -82,10 +83,12 @@ public final class Subscriber implements Subscription, Request {
             @Nullable Moment had,
             Function<ViewRef, ShardFeed> feeds,
             Backlog backlog,
+            FanOut fanOut,
             Runnable onReady) {
         this.env = env;
         this.request = request;
         this.feeds = feeds;
+        this.fanOut = fanOut;
         this.definition = request.view();
         this.sent = had;
         this.isArriving = had != null;
@@ -127,7 +130,7 @@ public final class Subscriber implements Subscription, Request {
     public @Nullable Moment reached() {
         // In this order, whatever a step up to that moment did has been seen.
         Audience joined = inStepWith;
-        Moment published = joined == null ? null : joined.published();
+        Moment published = joined == null || takesMergedSteps() ? null : joined.published();
         return joined != null && joined.equals(inStepWith) && mailbox.isEmpty() ? published : null;
     }
 
@@ -305,6 +308,10 @@ public final class Subscriber implements Subscription, Request {
         sent = moment;
     }
 
+    boolean takesMergedSteps() {
+        return request.steps() == SubscriptionRequest.Steps.MERGED;
+    }
+
     private boolean needsEveryStep() {
         return request.steps() == SubscriptionRequest.Steps.EVERY;
     }
@@ -426,7 +433,7 @@ public final class Subscriber implements Subscription, Request {
     }
 
     private Audience audienceOf(FollowedView followed) {
-        return followed.watcher(Audience.class, of -> new Audience(env, of));
+        return followed.watcher(Audience.class, of -> new Audience(env, of, fanOut));
     }
 
     private void join(FollowedView followed, Moment moment, long had, Supplier<Query> first) {
@@ -451,6 +458,9 @@ public final class Subscriber implements Subscription, Request {
         long age = now - sentNanos;
         if (age < intervalNanos) {
             checkAfter(intervalNanos - age);
+        } else if (topic != null && topic.isHolding()) {
+            // A frontier now would lack rows, and they will come soon.
+            checkAfter(REPEAT_NANOS / 4);
         } else if (!moment.frontier().equals(sent.frontier())
                 || (age >= REPEAT_NANOS && audience.view().isCurrent())) {
             checkAfter(intervalNanos == 0 ? REPEAT_NANOS : intervalNanos);

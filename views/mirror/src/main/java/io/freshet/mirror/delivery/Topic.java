@@ -12,6 +12,7 @@ import io.freshet.mirror.contents.LazyRows;
 import io.freshet.mirror.contents.Query;
 import io.freshet.runtime.Env;
 import io.freshet.store.rows.Batches;
+import io.freshet.store.rows.RowSum;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -27,6 +28,9 @@ final class Topic {
 
     private static final int WASTE_TO_USE = 4;
 
+    /** Adding more up would cost the loop more than sending it. */
+    private static final long MOST_HELD_BYTES = 64 << 10;
+
     private final Filter filter;
     private final Set<Subscriber> subscribers = new LinkedHashSet<>(2);
 
@@ -35,6 +39,14 @@ final class Topic {
 
     /** Each batch has been filtered, or else is shared with other topics. */
     private @Nullable List<RowBatch> changes;
+
+    /** The changes of whole steps that its subscribers have yet to be sent. */
+    private @Nullable List<RowBatch> held;
+
+    private long heldBytes;
+
+    /** How many of its subscribers must hear of each step by itself. */
+    private int exacting;
 
     private @Nullable SqlError failure;
 
@@ -63,7 +75,7 @@ final class Topic {
     }
 
     void add(Subscriber subscriber) {
-        subscribers.add(subscriber);
+        exacting += subscribers.add(subscriber) && !subscriber.takesMergedSteps() ? 1 : 0;
         listed = null;
     }
 
@@ -80,7 +92,9 @@ final class Topic {
     /** Returns whether that was its last subscriber. */
     boolean remove(Subscriber subscriber) {
         listed = null;
-        isDeserted = subscribers.remove(subscriber) && subscribers.isEmpty();
+        boolean wasHere = subscribers.remove(subscriber);
+        exacting -= wasHere && !subscriber.takesMergedSteps() ? 1 : 0;
+        isDeserted = wasHere && subscribers.isEmpty();
         return isDeserted;
     }
 
@@ -151,6 +165,39 @@ final class Topic {
         waste = (period == budget.period() ? waste : 0) + tests - (long) WASTE_TO_USE * passed;
         period = budget.period();
         budget.spend(tests);
+    }
+
+    boolean isHolding() {
+        return held != null;
+    }
+
+    /** Keeps the step's changes, to be sent with later ones. Returns false if they must be {@linkplain #publish published} instead. */
+    boolean hold() {
+        if (changes == null || failure != null || unfiltered || exacting > 0) {
+            return false;
+        }
+        long bytes = heldBytes + Batches.byteSize(changes);
+        if (bytes > MOST_HELD_BYTES) {
+            return false;
+        }
+        if (held == null) {
+            held = changes;
+        } else {
+            held.addAll(changes);
+        }
+        heldBytes = bytes;
+        discard();
+        return true;
+    }
+
+    /** Sends the sum of what it holds, which must be all that has changed up to the moment. */
+    void release(Moment moment, long nowNanos) {
+        List<RowBatch> steps = held;
+        held = null;
+        heldBytes = 0;
+        if (steps != null && !steps.isEmpty()) {
+            send(Mailbox.Entry.of(new Update(moment, steps.size() == 1 ? steps : RowSum.of(steps))), moment, nowNanos);
+        }
     }
 
     /** Sends the step's changes, if any passed the filter. */
