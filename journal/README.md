@@ -151,12 +151,14 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [Passing a name on](passing-names.md)
 - [Finding a changed row's subscribers](indexed-filters.md)
 - [Live pages for 100,000 watchers](live-queries.md)
+- [Gateways under strain](gateways-under-strain.md)
 
 ## CPU and memory
 
 - [Where the cores and the tails went at full load](cost-of-a-step.md)
 - [What the fixes of 0.3.0 cost](cost-of-the-fixes.md)
 - [What is left of Lumen's cost](cost-by-thread.md)
+- [A gateway's cores](gateway-cores.md)
 - [JVM options for 34 nodes on one machine](collectors-and-compilers.md)
 - [Lumen in 20 GB](memory-plan.md)
 - [Where the memory goes](where-the-memory-goes.md)

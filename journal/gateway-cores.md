@@ -25,7 +25,7 @@ sorting and merging the mirrors' runs, at 0.26, and then encoding lines, at 0.18
 | --- | --- |
 | Write to a subscriber at most every 100 ms | Not built. The oldest commit of a step is already 57 ms old when it is written. Holding it for one more step makes that 97, and a p99 of 75 leaves room to hold under one update in a hundred. |
 | Another congestion control than the machine's BBR | Not built. We guessed that its pacing timers were dear in a virtual machine. All of BBR is 0.6% of delivery and 0.9% of commits. |
-| Encode 32 updates, and then write them in a row (FLUSHES) | We guessed that each write pushes delivery's code out of the processor's caches, and that writes in a row would find the client's thread still awake. Twins in one run at full size took 0.30 + 0.56 cores (Java + kernel) with it, and 0.29 + 0.57 without. Reverted. |
+| Encode 32 updates, and then write them in a row (`675a4e00`) | We guessed that each write pushes delivery's code out of the processor's caches, and that writes in a row would find the client's thread still awake. Twins in one run at full size took 0.30 + 0.56 cores (Java + kernel) with it, and 0.29 + 0.57 without. Reverted. |
 | Keep a topic's subscribers in an array, a step's size in its record, and no stream for each step | Kept. They were 0.04 cores in the profile, which is less than a run can show. |
 | Keep reads' ticks on | Not built. They were off in that run: the median read took 1.8 ms. Our reading is that a pool which reuses its latest connection drifts to the gateway without ticks, so the other takes its own for a brake. In a run that had them on, the median was 5.5 ms, the read loops woke 690 times a second in place of 1,200, and took no fewer cores. |
 | Gather four times the rows before a small view is sorted | Not built. By the profile it would save 0.05 cores, and every read by key would hash four times as many. |

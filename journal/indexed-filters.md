@@ -21,6 +21,8 @@ Sort keys and the stretches of a comparison were already there for reads by inde
 A point in a `box` is two ranges, over axes for the point's x and y (`BoxTests`). Circles and polygons are not indexed: their tests can overflow on a far row, and the index would hide that error. The box's test was not simply
 declared unable to fail, since workers and replicas go by the same list, and a view's errors must not change with the build.
 
+At `15ef77d9`, on 6 cores, the 2,000 boxes were at worst 60 ms behind, and 70 while they joined. The gateways took 0.41 cores, as they do for 2,000 equalities. That is one run.
+
 ## The budget
 
 The first idea was to take an overspending subscriber out of its audience, and let it resume from history now and then. That needs no new machinery, but it diverges. Each catch-up costs its own gap, so with 2,000 of

@@ -74,4 +74,10 @@ and came into it when another left, is timed from its own change.
 At 100,000 the writes alone take 1.15 cores, so the gateways are at 2.6 times their limit, and the median is at 1.8 times its own. No loop is near full. What stands in the way is 10 µs of computing for each event on the clients' loops, and 7 on
 the live loops. Neither has been profiled in the steady state. Connecting is scans and logins. The scans run back to back for as long as boxes and prefixes keep arriving, and each searches the regions for all 500,000 rows.
 
-`--entitled` and more than two gateways have not been timed.
+## Entitlements from another source
+
+With `--entitled`, no view has both sources, so the clock asked the controller for a moment every 100 ms. That put a row on a screen after 115 ms, and 243 at p99: half a period's wait, and then 5,500 events at once on each live loop.
+But the moment at which a view takes a step usually has every source, and the controller can already be asked for it by its frontier. `15ef77d9` asks for that first, and also stops a board from looking twice at one moment. The two were not timed apart.
+The median became 57 ms and the p99 106, on 4.4 cores in place of 4.1, since there are 70,600 events a second in place of 57,900. Each is one run of 100,000 queries, on different hosts. Without `--entitled` that commit had 47 and 85 ms on 3.0 cores.
+
+[Eight gateways](gateways-under-strain.md) needed more.

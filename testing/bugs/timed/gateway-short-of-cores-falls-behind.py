@@ -1,8 +1,9 @@
-"""No bug was found: a gateway that can't write every step to every subscriber sends several in one write, and recovers by itself.
+"""A gateway that has too few cores to give every step to every subscriber falls ever further behind.
 
 Promise 5, and docs/guides/subscriptions.md: "A slow reader gets several frontiers merged into one".
 Steps: 12,000 subscribers watch 1,200 rows, one each, and every row changes in nearly every step. For 20 s, both gateways have one core between them.
 Expected: no canary is 2 s stale meanwhile, or 0.3 s stale from 2 s after that.
+Got: 7.7 s, also for a view of another source.
 """
 
 import os

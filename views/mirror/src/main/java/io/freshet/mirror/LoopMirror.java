@@ -48,7 +48,7 @@ public final class LoopMirror implements Mirror {
         this.loops = new MirrorLoops(node);
         this.env = loops.all().getFirst().env();
         this.backlog = new Backlog(env.config().get(ClusterSetting.MIRROR_BACKLOG_BYTES));
-        this.fanOuts = loops.all().stream().collect(Collectors.toMap(loop -> loop, _ -> new FanOut(env.nanoTime())));
+        this.fanOuts = loops.all().stream().collect(Collectors.toMap(loop -> loop, _ -> new FanOut(env)));
         env.execute(() -> inspector = new StoreInspector(env));
     }
 

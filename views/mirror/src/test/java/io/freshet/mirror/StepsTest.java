@@ -105,6 +105,30 @@ class StepsTest {
         assertThat(changesAfter(every, from)).hasSizeGreaterThan(300).isEqualTo(changesAfter(witness, from));
     }
 
+    /** Each checks its sum at every frontier. */
+    @Test
+    void aCrowdResumesTogetherFromDifferentFrontiers() {
+        start(many);
+        List<Dispatcher> crowd = IntStream.range(0, 120)
+                .mapToObj(id -> List.of(
+                                Where.id(id), Where.idBetween(id, id + 9), Where.key(id % Oracle.KEYS), hiddenId(id))
+                        .get(id % 4))
+                .map(where -> new Dispatcher(cluster, many, where, SECOND).connect(1))
+                .toList();
+        cluster.sim.runUntil(() -> crowd.stream().allMatch(Dispatcher::isCurrent));
+        for (Dispatcher each : crowd) {
+            each.disconnect();
+            cluster.runSeconds(0.05);
+        }
+        for (Dispatcher each : crowd) {
+            each.connect(2);
+            cluster.runSeconds(cluster.sim.random().nextInt(8) == 0 ? 0.001 : 0);
+        }
+        cluster.runSeconds(2);
+
+        assertThat(crowd).allMatch(Dispatcher::isCurrent);
+    }
+
     private long updatesInSeconds(List<Dispatcher> crowd, int seconds) {
         crowd.forEach(each -> each.updates.clear());
         cluster.runSeconds(seconds);

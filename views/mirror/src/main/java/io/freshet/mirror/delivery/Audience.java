@@ -35,6 +35,7 @@ final class Audience implements Watcher {
     private final StepBudget budget;
     private final SlowLane slowLane;
     private final FirstScans firstScans;
+    private final Resumptions resumptions;
     private final FanOut fanOut;
     private final List<Topic> changed = new ArrayList<>();
 
@@ -63,6 +64,7 @@ final class Audience implements Watcher {
         this.view = view;
         this.budget = new StepBudget(new WasteBudget(env.nanoTime()));
         this.firstScans = new FirstScans(env);
+        this.resumptions = new Resumptions(env);
         this.slowLane = new SlowLane(env, budget.waste());
     }
 
@@ -84,14 +86,22 @@ final class Audience implements Watcher {
         subscriber.setTopic(topic);
         SharedAnswer known = firstUpdates.get(start);
         if (known == null || !known.isNamedAs(moment) || !known.alsoTo(subscriber)) {
-            Query first = query.get();
-            firstUpdates.put(
-                    start,
-                    start.after == null && FirstScans.suits(first)
-                            ? SharedAnswer.send(
-                                    isWanted -> firstScans.order(first, isWanted), moment, List.of(subscriber))
-                            : SharedAnswer.send(env, first, moment, List.of(subscriber)));
+            firstUpdates.put(start, SharedAnswer.send(workFor(start, query.get()), moment, List.of(subscriber)));
         }
+    }
+
+    private SharedAnswer.Work workFor(Start start, Query first) {
+        if (start.after == null && FirstScans.suits(first)) {
+            return isWanted -> firstScans.order(first, isWanted);
+        }
+        return start.after != null && start.definition == view.ref().id() && Resumptions.suits(first)
+                ? isWanted -> resumptions.order(first, isWanted)
+                : isWanted -> first.run(env, isWanted);
+    }
+
+    /** Says whether a subscriber who resumes must wait for a pass that it can share. It will then be started again. */
+    boolean parksResuming(Subscriber subscriber, Query first) {
+        return Resumptions.suits(first) && resumptions.parks(subscriber);
     }
 
     /** Says whether a new subscriber must wait for a scan that it can share. It will then be started again. */
@@ -140,7 +150,7 @@ final class Audience implements Watcher {
     }
 
     private void holdIfShortOfTime(long now) {
-        long wait = holding == null ? fanOut.waitNanos(now) : 0;
+        long wait = holding == null ? fanOut.holdNanos(now) : 0;
         if (wait > 0) {
             holding = new ArrayList<>();
             env.schedule(Duration.ofNanos(wait), this::endHolding);

@@ -1,26 +1,18 @@
 package io.freshet.mirror.delivery;
 
-import io.freshet.core.Check;
 import io.freshet.core.Heap;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
 import io.freshet.core.row.Effort;
 import io.freshet.core.row.RowBatch;
-import io.freshet.core.row.RowBuilder;
-import io.freshet.core.storage.Slice;
 import io.freshet.mirror.contents.Changes;
 import io.freshet.mirror.contents.Filter;
-import io.freshet.mirror.contents.KeyColumns;
 import io.freshet.mirror.contents.Query;
 import io.freshet.mirror.runs.Run;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Pool;
-import io.freshet.store.rows.Batches;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -35,9 +27,6 @@ final class BigStep {
     /** A bigger answer is computed as it is read, since thousands of topics may have one at once. */
     private static final long MOST_COLLECTED_BYTES = Heap.BYTES / 4096;
 
-    /** For all the topics of the shared pass. One that wants more than its share reads the step by itself. */
-    private static final long MOST_DEALT_BYTES = Heap.BYTES / 16;
-
     /** If all topics together can't want more than this, each answer is collected, and so held once for all its readers. */
     private static final long MOST_SHARED_BYTES = Heap.BYTES / 32;
 
@@ -48,33 +37,6 @@ final class BigStep {
 
     /** One topic's answer to come. */
     private record Order(Query query, BooleanSupplier isWanted, CompletableFuture<List<RowBatch>> answer) {}
-
-    /** What one stretch of the step has for one topic. */
-    private static final class Hand {
-        final Filter filter;
-        final List<RowBatch> rows = new ArrayList<>();
-        long bytes;
-
-        /** It has too many rows, or its filter fails. */
-        boolean isGivenUp;
-
-        Hand(Filter filter) {
-            this.filter = filter;
-        }
-
-        void take(RowBatch candidates, long mostBytes) {
-            try {
-                RowBatch passed = isGivenUp ? RowBatch.EMPTY : filter.apply(candidates);
-                bytes += passed.byteSize();
-                isGivenUp |= bytes > mostBytes;
-                if (!passed.isEmpty()) {
-                    Batches.append(rows, passed);
-                }
-            } catch (SqlException _) {
-                isGivenUp = true;
-            }
-        }
-    }
 
     private final Env env;
     private final Changes difference;
@@ -149,7 +111,7 @@ final class BigStep {
         List<RowBatch> sum = difference.sumOfRuns();
         int tasks = Math.clamp(
                 sum.size() / LEAST_BATCHES_A_TASK, 1, Math.max(1, env.pool().threads() / 2));
-        long mostBytes = MOST_DEALT_BYTES / tasks / Math.max(dealt.size(), 16);
+        long mostBytes = Hand.shareOf(dealt.size()) / tasks;
         List<Supplier<List<Hand>>> stretches = IntStream.range(0, tasks)
                 .<Supplier<List<Hand>>>mapToObj(task ->
                         () -> deal(sum.subList(task * sum.size() / tasks, (task + 1) * sum.size() / tasks), mostBytes))
@@ -164,50 +126,19 @@ final class BigStep {
 
     private void finish(Order order, int place, List<List<Hand>> results) {
         List<Hand> hands = results.stream().map(stretch -> stretch.get(place)).toList();
-        if (hands.stream().anyMatch(hand -> hand.isGivenUp)) {
+        if (hands.stream().anyMatch(Hand::isGivenUp)) {
             runAlone(order);
         } else {
             order.answer.complete(
-                    hands.stream().flatMap(hand -> hand.rows.stream()).toList());
+                    hands.stream().flatMap(hand -> hand.rows().stream()).toList());
         }
     }
 
     private List<Hand> deal(List<RowBatch> stretch, long mostBytes) {
-        List<Hand> hands =
-                dealt.stream().map(order -> new Hand(order.query.filter())).toList();
-        Sieve<Hand> sieve = new Sieve<>();
-        Map<KeyColumns, Map<Slice, List<Hand>>> keyed = new LinkedHashMap<>();
-        for (Hand hand : hands) {
-            if (hand.filter.keyColumns().isEmpty()) {
-                hand.isGivenUp = !sieve.add(hand, Check.notNull(hand.filter.regions(), "a dealt topic's regions"));
-            } else {
-                keyed.computeIfAbsent(hand.filter.keyColumns(), _ -> new HashMap<>())
-                        .computeIfAbsent(hand.filter.key(), _ -> new ArrayList<>())
-                        .add(hand);
-            }
-        }
-        for (RowBatch rows : stretch) {
-            keyed.forEach((columns, byKey) -> dealByKey(rows, columns, byKey, mostBytes));
-            if (!sieve.owners().isEmpty()
-                    && !sieve.deal(rows, MOST_DEALT_BYTES / 16, (hand, own) -> hand.take(own, mostBytes))) {
-                sieve.owners().forEach(hand -> hand.take(rows, mostBytes));
-            }
-        }
+        List<Hand> hands = dealt.stream()
+                .map(order -> new Hand(order.query.filter(), stretch.size(), mostBytes))
+                .toList();
+        Hand.deal(stretch, hands);
         return hands;
-    }
-
-    private static void dealByKey(RowBatch rows, KeyColumns columns, Map<Slice, List<Hand>> byKey, long mostBytes) {
-        RowBuilder scratch = new RowBuilder();
-        Map<List<Hand>, RowBatch.Builder> found = new LinkedHashMap<>();
-        for (RowBatch.Cursor row = rows.cursor(); row.next(); ) {
-            List<Hand> hands = byKey.get(columns.keyOf(row, scratch));
-            if (hands != null) {
-                found.computeIfAbsent(hands, _ -> RowBatch.builder()).add(row);
-            }
-        }
-        found.forEach((hands, own) -> {
-            RowBatch candidates = own.build();
-            hands.forEach(hand -> hand.take(candidates, mostBytes));
-        });
     }
 }

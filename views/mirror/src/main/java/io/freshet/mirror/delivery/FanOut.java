@@ -1,5 +1,7 @@
 package io.freshet.mirror.delivery;
 
+import io.freshet.runtime.Env;
+import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 
 /**
@@ -19,13 +21,22 @@ public final class FanOut {
     /** The time by which all that it has spent is paid for. */
     private long paidAt;
 
-    public FanOut(long nowNanos) {
-        this.paidAt = nowNanos - CREDIT_NANOS;
+    private final Counter holds;
+
+    public FanOut(Env env) {
+        this.paidAt = env.nanoTime() - CREDIT_NANOS;
+        this.holds = Counter.builder("freshet.gateway.merges")
+                .description("Times that a view's steps were merged for all subscribers, for want of cores")
+                .register(env.metrics());
     }
 
-    /** For how long steps are best held back. */
-    long waitNanos(long nowNanos) {
-        return Math.clamp(paidAt - nowNanos, 0, LONGEST_WAIT_NANOS);
+    /** For how long a view is to hold its steps back from now on. */
+    long holdNanos(long nowNanos) {
+        long nanos = Math.clamp(paidAt - nowNanos, 0, LONGEST_WAIT_NANOS);
+        if (nanos > 0) {
+            holds.increment();
+        }
+        return nanos;
     }
 
     void spend(long fromNanos, long toNanos) {

@@ -68,6 +68,7 @@ public final class Subscriber implements Subscription, Request {
     private boolean isArriving;
 
     private volatile boolean canMove = true;
+    private boolean wasParked;
     private boolean due;
     private boolean ended;
     private volatile boolean closed;
@@ -173,15 +174,14 @@ public final class Subscriber implements Subscription, Request {
         if (needsEveryStep()) {
             return resume(followed, after, _ -> replay(followed, moment, after));
         }
-        return resume(
-                followed,
-                after,
-                changes -> join(
-                        followed,
-                        moment,
-                        definition.id(),
-                        () -> new Query(
-                                filter(), changes.plus(followed.contents().errors()), Changes.NONE)));
+        return resume(followed, after, changes -> {
+            Query first = new Query(filter(), changes.plus(followed.contents().errors()), Changes.NONE);
+            // Only once, since one who needs older steps fetched again may never come back between two passes.
+            wasParked = !wasParked && audienceOf(followed).parksResuming(this, first);
+            if (!wasParked) {
+                join(followed, moment, definition.id(), () -> first);
+            }
+        });
     }
 
     @Override

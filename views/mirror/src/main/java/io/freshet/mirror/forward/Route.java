@@ -1,12 +1,12 @@
 package io.freshet.mirror.forward;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.freshet.mirror.follow.Owners;
 import io.freshet.mirror.forward.OwnerLink.Fitness;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The calls for views that have the same shard and owners, and the one gateway that serves them now. */
 final class Route {
@@ -73,7 +73,13 @@ final class Route {
         };
         if (worseTicks > patience) {
             if (!calls.isEmpty()) {
-                LOG.info("{} calls for views of shard {} move from {}, which is {}, to {}", calls.size(), shard, chosen.gateway(), chosen.fitnessFor(shard), best.gateway());
+                LOG.info(
+                        "{} calls for views of shard {} move from {}, which is {}, to {}",
+                        calls.size(),
+                        shard,
+                        chosen.gateway(),
+                        chosen.fitnessFor(shard),
+                        best.gateway());
             }
             calls.forEach(chosen::cancel);
             calls.forEach(best::open);
