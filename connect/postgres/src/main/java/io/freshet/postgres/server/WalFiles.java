@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,12 @@ public final class WalFiles {
     private static final long KIND_BITS = 0xffff_ff70L;
     private static final long COMMIT = 0x100;
     private static final int LONGEST_RECORD = 1 << 24;
+
+    /** The first record's header ends within this, even behind padding and a page's header. */
+    private static final int FIRST_HEADER_BYTES = 80;
+
+    /** For a stretch that starts behind a switch of files, or inside a record. */
+    private static final int SLACK_BYTES = 1 << 20;
 
     /** More than a transaction's id, the longest name of a prepared one, and its end. */
     private static final int RECENT_BYTES = 256;
@@ -176,7 +183,7 @@ public final class WalFiles {
             header[2] = header[2] >>> Byte.SIZE | (long) next << (Long.SIZE - Byte.SIZE);
             if (position % Long.BYTES == Long.BYTES - 1) {
                 int xid = (int) (header[0] >>> Integer.SIZE);
-                if ((header[2] & KIND_BITS) == COMMIT) {
+                if ((header[2] & KIND_BITS) == COMMIT && mayBeHeader(header[1], position, after)) {
                     IntStream.of(xid, Integer.reverseBytes(xid))
                             .filter(xids::contains)
                             .forEach(found::add);
@@ -186,6 +193,16 @@ public final class WalFiles {
             }
         });
         return found;
+    }
+
+    /**
+     * A row's bytes can look like the rest of a commit's header. But a real one names where the record before it starts, and only for the
+     * first is that before the stretch.
+     */
+    private static boolean mayBeHeader(long previous, long position, long after) {
+        return position - after < FIRST_HEADER_BYTES
+                || LongStream.of(previous, Long.reverseBytes(previous))
+                        .anyMatch(start -> start < position && start > after - SLACK_BYTES);
     }
 
     @SuppressWarnings("ByteBufferBackingArray") // It was allocated here.

@@ -10,6 +10,8 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WalFilesTest {
     private static final int PAGE = 8192;
@@ -45,6 +47,32 @@ class WalFilesTest {
             assertThat(filesOf(sessions, server).find(switchedPast)).isEqualTo(WalFiles.Finding.ABSENT);
             assertThat(filesOf(sessions, server).digestBefore(switchedPast.end()))
                     .isNotEqualTo(filesOf(sessions, server).digestBefore(overwritten.end()));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void dataThatLooksLikeACommitIsNone(boolean commitComesFirst) throws SQLException {
+        try (PostgresServer postgres = PostgresServer.start("wal_keep_size = 1GB");
+                Sessions sessions = new Sessions(config)) {
+            ServerUrl server = Urls.parse("primary", postgres.url("postgres"), config);
+            Session writer = sessions.open(server, Duration.ofSeconds(30));
+            Session watcher = open(sessions, server);
+            long start = watcher.position();
+            writer.execute("BEGIN");
+            int xid = writer.one("SELECT pg_current_xact_id()::text", row -> row.getInt(1));
+            List<WalFiles.Transaction> open = List.of(new WalFiles.Transaction(xid, null));
+            // Its odd length gives it every alignment.
+            String header = "22000000%08x%016x000100000000000000".formatted(Integer.reverseBytes(xid), 0);
+            String write = "SELECT pg_logical_emit_message(true, 'x', '\\x" + header.repeat(8) + "'::bytea)";
+            writer.execute(write);
+            postgres.execute("postgres", "CREATE TABLE flushed ()");
+            long written = watcher.position();
+            WalFiles log = filesOf(sessions, server);
+            assertThat(log.committed(open, start, written)).isEmpty();
+
+            writer.execute(commitComesFirst ? "COMMIT" : write + "; COMMIT");
+            assertThat(log.committed(open, written, watcher.position())).containsExactly(xid);
         }
     }
 
