@@ -52,10 +52,27 @@ Now a server is ahead only by transactions of its own. With none, the one that d
 - MySQL's `GROUP BY` is no oracle for its own equality. Under `utf8mb4_unicode_ci` it made more groups of 3,000 random words than Freshet did, though the order was the same. With `SQL_BIG_RESULT`, which sorts
   and doesn't hash, it makes Freshet's groups.
 
+## An hour of generated sequences
+
+`MysqlSequencesTest -Dmysql.first=2 -Dmysql.steps=300` ran for 63 minutes at `d08a1377`, on three cores of a busy machine. Its 15 seeds all passed, with 796 tables copied afresh and 473 streams begun.
+Its promotions lose no commit: only `MysqlServersTest` has those that do.
+
+Trying the feature by hand found what it had not:
+
+- A generated column that reads a `TIMESTAMP` depends on the session's time zone. A virtual one differed between the log and a copy, and a rebuild that we took for harmless changed a stored one. The first is now left out, and the second copied again.
+- A transaction whose moment fell in a copy waited for ever for that table's view, whose next definition counts only at later moments. That was so for PostgreSQL too.
+
 ## The benchmark's oracle
 
 Positions are Freshet's own, so the driver takes one from it, that of the load, and counts two for each GTID since. Any other numbering would show as wrong answers. Each commit's GTID comes from `session_track_gtids`.
 The driver and the tests have a client of 150 lines, since a release may not hold either JDBC driver.
+
+With a replica that synced every commit, the source fell 40 s behind at 900 commits a second on a busy machine, and a run at half size did not end in four minutes. Like PostgreSQL's standby, the benchmark's replica no longer does.
+
+## The first copy
+
+20 million rows took 23.3 s over TLS, in one run on a fresh machine of 32 cores, or 0.86 million a second. The aim was 1.3. In another run MySQL spent 1.35 µs of CPU on a row, of which about 0.4 was the scan for a chunk's end, and the connector 0.6.
+So four sessions should give over 2 million a second, and the rest of the time has not been traced.
 
 ## What is left
 
