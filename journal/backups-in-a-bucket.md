@@ -19,6 +19,9 @@ Pruning must never delete the only good backups. The first design named a cluste
 **That was wrong once [pods wrote their own cluster files](kubernetes.md).** If all volumes are lost, the chart founds an empty cluster with the same secret. Its schedule would have pruned the old backups
 one by one, and a restore from the prefix would have taken the empty one. The name is now a random number in the catalog, which is lost exactly when the data is. A prefix with two such series restores neither until one is named.
 
+**A second mistake lost every backup.** Each command kept its own and the latest N - 1 others, to be safe from a clock that had gone back. A model testing it ran three at once with `--keep 1`, and each deleted the other two.
+A command now deletes only what is earlier than its own.
+
 For a like reason a restore doesn't fall back to an earlier backup when the latest is damaged: that is a loss of hours, which somebody should choose.
 
 ## Speed: a miss

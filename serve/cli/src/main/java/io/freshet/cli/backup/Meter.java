@@ -1,7 +1,6 @@
 package io.freshet.cli.backup;
 
 import java.io.Console;
-import java.util.Optional;
 import java.io.FilterInputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import me.tongfei.progressbar.DelegatingProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBar;
@@ -21,13 +21,14 @@ import org.jspecify.annotations.Nullable;
 final class Meter {
     private static final int WIDTH = 79;
     private static final int UNKNOWN = -1;
-    private static final Duration QUIET = Duration.ofSeconds(5);
+    private static final Duration QUIET = Duration.ofSeconds(10);
 
     private final PrintWriter out;
     private final boolean isTerminal =
             Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
     private final Set<String> read = new HashSet<>();
     private @Nullable ProgressBar bar;
+    private volatile long shownNanos;
 
     Meter(PrintWriter out) {
         this.out = out;
@@ -71,25 +72,26 @@ final class Meter {
 
     private ProgressBar begin(String task, long total) {
         end();
-        long began = System.nanoTime();
+        shownNanos = System.nanoTime();
         ProgressBar next = new ProgressBarBuilder()
                 .setTaskName(task)
                 .setInitialMax(total)
                 .setUnit(" MiB", 1 << 20)
                 .showSpeed()
                 .setStyle(ProgressBarStyle.ASCII)
-                .setUpdateIntervalMillis(isTerminal ? 200 : 10_000)
-                .setConsumer(new DelegatingProgressBarConsumer(line -> draw(line, began), WIDTH))
+                .setUpdateIntervalMillis(200)
+                .setConsumer(new DelegatingProgressBarConsumer(this::draw, WIDTH))
                 .build();
         bar = next;
         return next;
     }
 
     /** A log gets no line of a pass that is soon over. */
-    private void draw(String line, long beganNanos) {
+    private void draw(String line) {
         if (isTerminal) {
             out.print("\r" + line);
-        } else if (System.nanoTime() - beganNanos > QUIET.toNanos()) {
+        } else if (System.nanoTime() - shownNanos > QUIET.toNanos()) {
+            shownNanos = System.nanoTime();
             out.println(line);
         }
         out.flush();

@@ -90,19 +90,21 @@ public final class Shelf implements AutoCloseable {
     }
 
     /**
-     * Deletes the cluster's whole backups but for {@code made} and the latest others, and what interrupted ones have left.
+     * Deletes the cluster's whole backups but for the latest, and what interrupted ones have left. It deletes none that is later than
+     * {@code made}, so commands that overlap never delete the last of them all.
      *
      * @return the whole ones that it has deleted
      */
     public List<BucketBackup> prune(Series cluster, BucketBackup made, int keep) throws IOException {
         String abandoned = TIME.format(Instant.now().minus(ABANDONED_AFTER));
         List<BucketBackup> deleted = new ArrayList<>();
-        int kept = 1;
+        int kept = 0;
         for (Entry entry : entries(bucket.unfinished(prefix))) {
-            if (!entry.cluster.equals(cluster.toString()) || entry.prefix.equals(made.prefix())) {
+            if (!entry.cluster.equals(cluster.toString())) {
                 continue;
             }
-            if (entry.isWhole ? ++kept > keep : entry.time.compareTo(abandoned) < 0) {
+            boolean isSurplus = entry.isWhole ? ++kept > keep : entry.time.compareTo(abandoned) < 0;
+            if (isSurplus && entry.prefix.compareTo(made.prefix()) < 0) {
                 at(entry.prefix).delete();
                 if (entry.isWhole) {
                     deleted.add(at(entry.prefix));

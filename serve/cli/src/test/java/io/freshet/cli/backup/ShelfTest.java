@@ -3,7 +3,6 @@ package io.freshet.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.NavigableMap;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.backup.BackupFolder.Manifest;
 import io.freshet.cli.bucket.Bucket;
@@ -25,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -143,6 +143,27 @@ class ShelfTest {
     }
 
     @Test
+    void backupsThatOverlapLeaveTheLatestInWhateverOrderTheyPrune() throws IOException {
+        ClusterConfig cluster = cluster();
+        Series series = new Series(1);
+        try (Shelf shelf = shelf("overlap", KEY)) {
+            TreeMap<String, BucketBackup> made = new TreeMap<>();
+            for (int i = 0; i < 3; i++) {
+                BucketBackup backup = shelf.next(series);
+                write(backup, cluster, new Content(i + 1, 1));
+                finish(backup);
+                made.put(backup.prefix(), backup);
+            }
+
+            for (BucketBackup backup : made.values()) {
+                shelf.prune(series, backup, 1);
+                assertThat(shelf.latest().prefix()).isEqualTo(made.lastKey());
+            }
+            assertThat(bucket.list("overlap/").keySet()).allMatch(key -> key.startsWith(made.lastKey()));
+        }
+    }
+
+    @Test
     void clustersThatShareAPrefixLeaveEachOtherAlone() throws IOException {
         try (Shelf shelf = shelf("shared", KEY)) {
             List<BucketBackup> made = new ArrayList<>();
@@ -228,7 +249,8 @@ class ShelfTest {
     }
 
     /** Changes a bit of an object, cuts it short, deletes it, or puts another backup's rows in the place of its own. */
-    private static void damage(BucketBackup backup, NavigableMap<String, Content> others, Random random) throws IOException {
+    private static void damage(BucketBackup backup, NavigableMap<String, Content> others, Random random)
+            throws IOException {
         List<String> objects =
                 bucket.list(backup.prefix()).keySet().stream().sorted().toList();
         String object = objects.get(random.nextInt(objects.size()));
