@@ -40,6 +40,9 @@ A top-k over an append table keeps only each key's first rows.
 
 The mark is never cleared, since a view that is behind may yet meet a delete.
 
+The old definitions are retired, and those go on being computed unseen. Under faults, both workers then logged that their rows differed from the store's, and were rebuilt: plans that count on no deletes had been given some.
+No reader saw a wrong row. That cause was found by reading, and such definitions are now frozen, as those over a table that is being copied are.
+
 ## Totals
 
 | Option | Verdict |

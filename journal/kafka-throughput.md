@@ -55,7 +55,9 @@ The tail is before the moment, with a third of the machine idle, which points at
 A top-k kept all its input, in case the first row was taken back. An append table takes none back, so over one it now keeps only each key's first rows (`AppendOnly`). A table whose rows expire
 must not count as one.
 
-## What stands in the way
+## What stood in the way
+
+[A later entry](append-tables.md) deals with both.
 
 1. **An append table is kept as a hash table,** five times over. Each row is a random insert, is sorted again to spill, and is compressed again by every checkpoint. Its rows come in the order of
    their offsets, so sealed runs would do: written once, shared by checkpoints, and dropped whole when they expire. Design that together with expiry.
