@@ -13,6 +13,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 ## Moments and consistency
 
 - [Real moments](real-moments.md)
+- [Moments of many sources that pause](moments-of-many-sources.md)
 - [Replay positions and exactly-once capture](replay-positions-and-capture.md)
 - [The pace of moments, and catching up](pace-of-moments.md)
 - [One pace for all groups, or a pace for each](pace-of-each-group.md)
@@ -23,6 +24,9 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 ## Sources, replication and storage
 
 - [The consensus library](consensus-library.md)
+- [Five voters](five-voters.md)
+- [One budget for catching up](catch-up-budget.md)
+- [Pipelines, and the highest rate](pipelines.md)
 - [A source whose partitions have no order](kafka-source.md)
 - [Half a million events a second](kafka-throughput.md)
 - [Append tables in bundles](append-tables.md)

@@ -108,7 +108,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
         this.sessions = new LeaderSessions(env);
         logAgeMicros.ifPresent(sessions::noteEarlierRun);
         this.diskRoom = new DiskRoom(env, roster, settings.diskReserveBytes());
-        Calls.serve(env.network(), Transfer.PROTOCOL, new TransferServer(ledger, checkpoints, checkpointer));
+        Calls.serve(env.network(), Transfer.PROTOCOL, new TransferServer(env, ledger, checkpoints, checkpointer));
         Calls.serve(
                 env.network(),
                 GoOnWithout.PROTOCOL,

@@ -74,6 +74,7 @@ public final class ClusterSetting<T> {
     public static final ClusterSetting<Duration> CONSENSUS_BATCH = time("consensus.batch_micros", "us", 1000, 0);
     public static final ClusterSetting<Duration> CONSENSUS_FAILURE_TIMEOUT =
             time("consensus.failure_timeout_ms", "ms", 350, 100);
+    public static final ClusterSetting<Long> CATCH_UP_BYTES = bytes("catch_up_bytes", 64 * MB);
     public static final ClusterSetting<Long> CONSENSUS_CHECKPOINT_BYTES = bytes("consensus.checkpoint_bytes", 64 * MB);
     public static final ClusterSetting<Long> CONSENSUS_MEMORY_BYTES =
             bytes("consensus.memory_bytes", Math.min(Heap.FOR_CACHES / 8, 24 * MB));

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.admin.AdminService;
+import io.freshet.runtime.admin.CatchUpBudget;
 import io.freshet.runtime.admin.MembershipRelay;
 import io.freshet.runtime.admin.WallClock;
 import io.freshet.runtime.config.ClusterConfig;
@@ -84,6 +85,7 @@ public final class NodeProcess implements AutoCloseable {
         }
         door.execute(() -> MembershipRelay.join(door));
         door.execute(() -> WallClock.serve(door));
+        door.execute(() -> CatchUpBudget.serve(door));
         door.execute(() -> HeapWatch.start(door));
         door.execute(() -> MarkingPace.start(host.offloaded));
         main.execute(() -> admin.setNode(program.apply(main)));

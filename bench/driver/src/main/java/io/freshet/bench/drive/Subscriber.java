@@ -150,6 +150,11 @@ final class Subscriber implements PgConnection.Listener {
     @Override
     public void closed() {
         leftFailedGateway |= audience.gateways().hasFailed(audience.gateways().pick(gateway));
+        if (connection != null) {
+            route.follow(
+                    connection.parameter("freshet.gateways"),
+                    audience.gateways().shared());
+        }
         connection = null;
         hasRows = false;
         if (sum != null) {

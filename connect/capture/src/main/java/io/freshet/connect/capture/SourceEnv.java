@@ -6,6 +6,7 @@ import io.freshet.core.storage.ScratchFile;
 import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.ForwardingEnv;
+import io.freshet.runtime.admin.CatchUpBudget;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.NodeSpec;
@@ -150,6 +151,7 @@ final class SourceEnv extends ForwardingEnv {
     private static Env loopOf(Env node, SourceDef source, String job) {
         return withInstances(
                 node.fork(source.name() + "-" + job),
+                protocol -> !CatchUpBudget.isItsProtocol(protocol),
                 protocol -> protocol.equals(ReadProtocol.PROTOCOL) || protocol.equals(ReadProtocol.PUSH)
                         ? source.name()
                         : CaptureProtocol.instanceOf(source));

@@ -1,7 +1,9 @@
 package io.freshet.source.replica;
 
+import io.freshet.runtime.Env;
 import io.freshet.runtime.net.Link;
 import io.freshet.source.log.CommittedEntry;
+import io.freshet.source.log.FeedPace;
 import io.freshet.source.log.LogPoint;
 import io.freshet.source.wire.FeedProtocol;
 import java.util.ArrayList;
@@ -15,14 +17,16 @@ final class PeerFeed implements Link.Listener<FeedProtocol.Request> {
     private final ReplicaLog log;
     private final BooleanSupplier vouchedFor;
     private final EntryReader reader;
+    private final FeedPace pace;
     private @Nullable LogPoint sent;
     private boolean tailing;
 
-    PeerFeed(Link<FeedProtocol.Reply> link, ReplicaLog log, BooleanSupplier vouchedFor) {
+    PeerFeed(Env env, Link<FeedProtocol.Reply> link, ReplicaLog log, BooleanSupplier vouchedFor) {
         this.link = link;
         this.log = log;
         this.vouchedFor = vouchedFor;
         this.reader = new EntryReader(log, this::onWritable);
+        this.pace = new FeedPace(env, link.peer(), this::onWritable);
     }
 
     @Override
@@ -78,7 +82,7 @@ final class PeerFeed implements Link.Listener<FeedProtocol.Request> {
 
     @Override
     public void onWritable() {
-        while (sent != null && link.isWritable()) {
+        while (sent != null && link.isWritable() && pace.isDue()) {
             List<CommittedEntry> entries = entriesAfter(sent);
             if (entries.isEmpty()) {
                 if (reader.isMissing()
@@ -89,6 +93,7 @@ final class PeerFeed implements Link.Listener<FeedProtocol.Request> {
             }
             sent = entries.getLast().point();
             link.send(new FeedProtocol.Entries(entries));
+            pace.sent(entries, log.received().sequence());
         }
     }
 

@@ -274,7 +274,7 @@ public final class Replica {
     }
 
     private Link.Listener<FeedProtocol.Request> acceptPeer(Link<FeedProtocol.Reply> link) {
-        peers.add(new PeerFeed(link, log, () -> vouchedFor));
+        peers.add(new PeerFeed(env, link, log, () -> vouchedFor));
         return peers.getLast();
     }
 

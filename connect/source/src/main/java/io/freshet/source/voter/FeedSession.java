@@ -5,6 +5,7 @@ import io.freshet.runtime.Env;
 import io.freshet.runtime.net.Link;
 import io.freshet.source.log.CommittedEntry;
 import io.freshet.source.log.EntryWindow;
+import io.freshet.source.log.FeedPace;
 import io.freshet.source.log.LogPoint;
 import io.freshet.source.state.DatabaseImage;
 import io.freshet.source.wire.FeedProtocol;
@@ -25,6 +26,7 @@ final class FeedSession implements Link.Listener<FeedProtocol.Request> {
     private final EntryWindow window;
     private final Supplier<DatabaseImage> images;
     private final Feeds feeds;
+    private final FeedPace pace;
     /** Where the replica's log will stand after what has been sent, while it is following. */
     private @Nullable LogPoint sent;
 
@@ -49,6 +51,7 @@ final class FeedSession implements Link.Listener<FeedProtocol.Request> {
         this.group = group;
         this.window = window;
         this.images = images;
+        this.pace = new FeedPace(env, link.peer(), this::sendEntries);
     }
 
     boolean isClosed() {
@@ -104,7 +107,7 @@ final class FeedSession implements Link.Listener<FeedProtocol.Request> {
         if (feeds.isWithheld()) {
             return;
         }
-        while (sent != null && !sent.equals(window.last()) && link.isWritable()) {
+        while (sent != null && !sent.equals(window.last()) && link.isWritable() && pace.isDue()) {
             if (!window.continuesFrom(sent)) {
                 refuse();
                 return;
@@ -112,6 +115,10 @@ final class FeedSession implements Link.Listener<FeedProtocol.Request> {
             List<CommittedEntry> entries = window.after(sent.sequence(), FeedProtocol.MESSAGE_BYTES);
             sent = entries.getLast().point();
             link.send(new FeedProtocol.Entries(entries));
+            pace.sent(entries, window.last().sequence());
+        }
+        if (window.last().equals(sent)) {
+            pace.noteLevel();
         }
         if (owesLevel && feeds.isUndoubted() && window.last().equals(sent)) {
             owesLevel = false;
@@ -150,11 +157,14 @@ final class FeedSession implements Link.Listener<FeedProtocol.Request> {
         }
         encoding = true;
         env.<Optional<byte[]>>offload(() -> Optional.ofNullable(image.nextPiece()), piece -> {
-            encoding = false;
             if (piece.isPresent()) {
-                link.send(new FeedProtocol.ImagePart(piece.get()));
-                sendImage();
+                pace.beforeImagePiece(piece.get().length, () -> {
+                    encoding = false;
+                    link.send(new FeedProtocol.ImagePart(piece.get()));
+                    sendImage();
+                });
             } else if (!closed) {
+                encoding = false;
                 link.send(new FeedProtocol.ImageEnd());
                 endCopy();
             }
