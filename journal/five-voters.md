@@ -36,3 +36,16 @@ The price is that the newcomers copy their data after the change. Until they hav
 - Our first scene of the forgotten acknowledgement paused U, and passed with the rule switched off: U stepped down by its own timeout as it woke. Without the rule the present scene loses a commit. Sixty seeds of random faults never found that race.
 
 With the rule, 500 seeds of each of the group's random tests passed.
+
+## Under load
+
+The question for a quiet machine was which part of `bench --scenario two-voters` is slow. Both runs had 40,000 commits a second and 12,000 subscribers on 32 cores. No answer was wrong, and both are void, since the driver was late.
+
+| worst | freshness | commit |
+| --- | --- | --- |
+| Full size, the whole run | 1.6 s | 5.4 s |
+| Half the rows: while the groups grew | 2.0 s (1,971 ms at most) | 1.6 s |
+| ... ten seconds later, while the one disk took up to 0.9 s to sync beside checkpoints | 1.2 s | 2.3 s |
+| ... when each group lost its leader and another voter | 0.33 s | 0.8 s |
+
+The commits of the last three rows are each second's p99. So the loss is cheap. Growing is not, on one machine: all the new voters start, compile and copy beside the load. The full-size run's seconds were not kept, so its 5.4 s are not placed.

@@ -33,7 +33,7 @@ With 50 rows taken out of one record, the merge found 48 wrong. All four drivers
 On a quiet 32-core machine, two default runs at full size were valid, but narrowly: 6.3 and 6.6 ms late, with the busiest loop at 0.43 and 0.44 of a core. Their p99 was 70 and 74 ms, as with the earlier driver.
 One firm of four copies at scale 0.1, with all drivers in one process, had 424 answers right and was void, at 72 ms.
 
-**The target of 600,000 commits a second against the stub is missed.** Three runs sent 583,000, 609,000 and 675,000 in all, but every process was void, 4 to 13 s late at p99, with no loop over 0.37 of a core.
+**Without [pipelines](pipelines.md), the target of 600,000 commits a second against the stub is missed.** Three runs sent 583,000, 609,000 and 675,000 in all, but every process was void, 4 to 13 s late at p99, with no loop over 0.37 of a core.
 The totals above the schedule suggest that a backlog from the cold start was still draining. That was not profiled, and no longer warm-up was tried.
 A process may have 20,000 open files here, so the stub is in each driver's own process, and the runs used six:
 

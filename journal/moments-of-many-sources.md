@@ -27,7 +27,7 @@ Since somebody is always late, round one now waits for twice the round trip and 
 | Before | 110 ms | 835 ms |
 | After | 48 ms | 72 ms |
 
-It costs the controller one message for each entry of each source, so it is used only among more than six. That cost has not been measured on real processes.
+It costs the controller one message for each entry of each source, so it is used only among more than six. One firm of 12 real sources ran with it: its 177 recomputed answers were right, and the controller's voters took 0.4 cores. The host withheld so much of that machine that its times say nothing.
 
 ## A check that could not fail
 
