@@ -15,6 +15,8 @@ import io.freshet.source.state.Overlay;
 import io.freshet.source.state.Table;
 import io.freshet.source.state.TableView;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -131,7 +133,10 @@ final class RowFinder {
             ColumnIndex index = readyIndex(work.table(), each.lookup());
             if (index != null) {
                 List<Slice> values = each.lookup().values().keys(each.values());
-                long matches = values.stream().mapToLong(index::count).sum();
+                long matches = 0;
+                for (ColumnIndex part : work.table().partsOf(index)) {
+                    matches += values.stream().mapToLong(part::count).sum();
+                }
                 if (matches <= fewest) {
                     best = index;
                     bestValues = values;
@@ -147,21 +152,24 @@ final class RowFinder {
     /** The index knows nothing of the transaction's own changes, so every row that it wrote is a candidate too. */
     private static List<Slice> keysIn(TableWork work, ColumnIndex index, List<Slice> values) {
         Overlay own = work.overlay();
-        List<Slice> found = new ArrayList<>();
+        List<ColumnIndex> parts = work.table().partsOf(index);
+        Collection<Slice> found = parts.size() == 1 ? new ArrayList<>() : new LinkedHashSet<>();
         for (Slice value : values) {
             work.noteLookup(index.column(), value);
-            index.forEachKey(value, key -> {
-                if (!own.covers(key)) {
-                    found.add(key.copy());
-                }
-            });
+            for (ColumnIndex part : parts) {
+                part.forEachKey(value, key -> {
+                    if (!own.covers(key)) {
+                        found.add(key.copy());
+                    }
+                });
+            }
         }
         own.entries().forEach((key, value) -> {
             if (Overlay.rowOf(value) != null) {
                 found.add(key.copy());
             }
         });
-        return found;
+        return List.copyOf(found);
     }
 
     private boolean hasUnreadyIndex(Table table) {

@@ -8,6 +8,7 @@ import io.freshet.core.storage.Slice;
 import io.freshet.plan.KeyEncoder;
 import io.freshet.source.log.LogEntry;
 import io.freshet.storage.SpillingMap;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,21 @@ public final class ColumnIndex {
         this.encoder = column.encoder();
         this.nodes = nodes;
         this.builtUpTo = builtUpTo;
+    }
+
+    /** One that is built, since there is nothing to cover yet. */
+    static ColumnIndex ofNoRows(LogEntry.IndexedColumn column) {
+        return new ColumnIndex(column, new SpillingMap(), RowMapView.END);
+    }
+
+    /** The one of these that is on the column. */
+    static @Nullable ColumnIndex on(int column, List<ColumnIndex> indexes) {
+        for (ColumnIndex index : indexes) {
+            if (index.column.column() == column) {
+                return index;
+            }
+        }
+        return null;
     }
 
     public LogEntry.IndexedColumn column() {
@@ -91,6 +107,13 @@ public final class ColumnIndex {
             change(oldValue, key, 0, -1);
         }
         if (newRow != null) {
+            change(valueOf(newRow), key, 0, 1);
+        }
+    }
+
+    /** Adds a key that it doesn't have, unless its row keeps its value. */
+    void addIfMoved(Slice key, @Nullable Slice oldRow, Slice newRow) {
+        if (oldRow == null || !valueOf(oldRow).copy().equals(valueOf(newRow))) {
             change(valueOf(newRow), key, 0, 1);
         }
     }

@@ -82,7 +82,7 @@ public final class Database implements MapOwner {
     public void forEachMap(Consumer<SpillingMap> visitor) {
         tables.values().forEach(table -> table.forEachMap(visitor));
         staged.values().forEach(overlay -> visitor.accept(overlay.entries));
-        begun.values().forEach(pieces -> pieces.values().forEach(overlay -> visitor.accept(overlay.entries)));
+        begun.values().forEach(pieces -> pieces.values().forEach(overlay -> overlay.forEachMap(visitor)));
         visitor.accept(archive.entries);
     }
 
@@ -160,11 +160,15 @@ public final class Database implements MapOwner {
         } else if (next.entry() instanceof LogEntry.Fill fill) {
             writeAll(fill.changes());
         }
-        applyOwn(next);
+        follow(next, false);
     }
 
     /** Applies the next entry on the primary, which has already made the changes of {@link LogEntry.Commits}. */
     public void applyOwn(CommittedEntry next) {
+        follow(next, true);
+    }
+
+    private void follow(CommittedEntry next, boolean isOwn) {
         Check.that(next.follows(point), "%s does not follow %s", next.point(), point);
         switch (next.entry()) {
             case LogEntry.Commits commits -> {
@@ -175,7 +179,7 @@ public final class Database implements MapOwner {
             }
             case LogEntry.Begin _ -> begun.put(next.point().sequence(), new Long2ObjectLinkedOpenHashMap<>());
             case LogEntry.Abort(long start) -> begun.remove(start);
-            case LogEntry.Piece piece -> stage(piece, next.point().sequence());
+            case LogEntry.Piece piece -> stage(piece, next.point().sequence(), isOwn);
             case LogEntry.Seal seal -> {
                 publishStaged(seal.firstPiece());
                 issue(seal.receipts());
@@ -230,6 +234,11 @@ public final class Database implements MapOwner {
         return false;
     }
 
+    /** Whether no statement waits for that work. */
+    boolean mayTidySlowly() {
+        return tables.values().stream().allMatch(Table::mayTidySlowly);
+    }
+
     void addIndex(long tableId, LogEntry.IndexedColumn column) {
         if (use == Use.VOTER) {
             table(tableId).addIndex(column);
@@ -274,7 +283,7 @@ public final class Database implements MapOwner {
         }
     }
 
-    private void stage(LogEntry.Piece piece, long sequence) {
+    private void stage(LogEntry.Piece piece, long sequence, boolean isOwn) {
         Long start = piece.start();
         if (start == null && firstPiece == 0) {
             firstPiece = sequence;
@@ -282,7 +291,7 @@ public final class Database implements MapOwner {
         Long2ObjectLinkedOpenHashMap<Overlay> overlays =
                 start == null ? staged : Check.notNull(begun.get(start), "a piece's transaction");
         for (long tableId : piece.emptiedTables()) {
-            overlays.put(tableId, Overlay.expecting(tableId, Changes.of(piece.changes()), true));
+            overlays.put(tableId, newOverlay(tableId, piece, true, isOwn));
         }
         Changes ahead = Changes.of(piece.changes());
         Changes change = Changes.of(piece.changes());
@@ -290,7 +299,7 @@ public final class Database implements MapOwner {
         for (int expected = 0; change.next(); expected--) {
             Overlay overlay = overlays.get(change.tableId());
             if (overlay == null) {
-                overlay = Overlay.expecting(change.tableId(), Changes.of(piece.changes()), false);
+                overlay = newOverlay(change.tableId(), piece, false, isOwn);
                 overlays.put(change.tableId(), overlay);
             }
             // A captured transaction's keys come in no order, so each would miss the cache by itself.
@@ -305,9 +314,20 @@ public final class Database implements MapOwner {
                 overlay.write(change.key(), change.oldRow() != null, change.newRow());
             } else {
                 overlay.writeFirst(change.key(), change.oldRow() != null, change.newRow());
+                overlay.index(change.key(), change.oldRow(), change.newRow());
             }
         }
         tables.values().forEach(Table::catchUpOnMerging);
+    }
+
+    /** Only the primary that logs a transaction runs statements straight after its seal, so no other node indexes it. */
+    private Overlay newOverlay(long tableId, LogEntry.Piece first, boolean hidesTable, boolean isOwn) {
+        Overlay overlay = Overlay.expecting(tableId, Changes.of(first.changes()), hidesTable);
+        Table table = tables.get(tableId);
+        if (isOwn && first.start() != null && table != null) {
+            table.indexes().forEach(index -> overlay.indexes.add(ColumnIndex.ofNoRows(index.column())));
+        }
+        return overlay;
     }
 
     private void publishStaged(long first) {

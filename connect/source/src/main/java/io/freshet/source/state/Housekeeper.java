@@ -13,11 +13,24 @@ public final class Housekeeper {
     /** About what a page of work adds to the maps. */
     private static final int PAGE_BYTES = 64 << 10;
 
+    /**
+     * A merge at full speed fills the young generation with pages that survive, and the disk's queue with spills, on all of a source's
+     * nodes at once. So beside commits it waits for the views to have had the seal, and then rests after each page.
+     */
+    private static final Duration REST = Duration.ofMillis(8);
+
+    private static final long AFTER_A_SEAL_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /** Commits that are further apart than this leave it all the time that it wants. */
+    private static final long QUIET_NANOS = Duration.ofMillis(100).toNanos();
+
     private final Env env;
     private final Storage storage;
     private final Supplier<Database> database;
     private final BooleanSupplier mayWork;
     private boolean scheduled;
+    private long committedNanos;
+    private long sealedNanos;
 
     public Housekeeper(Env env, Storage storage, Supplier<Database> database) {
         this(env, storage, database, () -> true);
@@ -29,12 +42,19 @@ public final class Housekeeper {
         this.storage = storage;
         this.env = env;
         this.database = database;
+        this.committedNanos = env.nanoTime() - QUIET_NANOS;
+        this.sealedNanos = env.nanoTime() - AFTER_A_SEAL_NANOS;
     }
 
     /** To be called after each entry that is applied. */
     public void onApplied(LogEntry entry) {
         switch (entry) {
-            case LogEntry.Sealing _, LogEntry.Index _ -> wake();
+            case LogEntry.Commits _ -> committedNanos = env.nanoTime();
+            case LogEntry.Sealing _ -> {
+                sealedNanos = env.nanoTime();
+                wake();
+            }
+            case LogEntry.Index _ -> wake();
             case LogEntry.Load load -> storage.noteWritten(RowBlock.plainBytesOf(load.blocks()));
             default -> {}
         }
@@ -42,19 +62,27 @@ public final class Housekeeper {
 
     /** Looks for work. */
     public void wake() {
+        workAfter(Duration.ZERO);
+    }
+
+    private void workAfter(Duration rest) {
         if (!scheduled) {
             scheduled = true;
-            env.schedule(Duration.ZERO, () -> storage.whenRoomToSpare(this::work));
+            env.schedule(rest, () -> storage.whenRoomToSpare(this::work));
         }
     }
 
     private void work() {
         scheduled = false;
-        if (!mayWork.getAsBoolean()) {
+        long now = env.nanoTime();
+        boolean rests = now - committedNanos < QUIET_NANOS && database.get().mayTidySlowly();
+        if (rests && now - sealedNanos < AFTER_A_SEAL_NANOS) {
+            workAfter(REST);
+        } else if (!mayWork.getAsBoolean()) {
             wake();
         } else if (database.get().tidy()) {
             storage.noteWritten(PAGE_BYTES);
-            wake();
+            workAfter(rests ? REST : Duration.ZERO);
         }
     }
 }

@@ -5,6 +5,9 @@ import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
 import io.freshet.source.log.Changes;
 import io.freshet.storage.SpillingMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One transaction's changes to one table, laid over the table without changing it. */
@@ -16,6 +19,10 @@ public final class Overlay {
     private static final int BYTES_PER_ENTRY = 2;
 
     final SpillingMap entries;
+
+    /** Of a staged transaction's rows that come to a value, by an insert or a change. */
+    final List<ColumnIndex> indexes = new ArrayList<>(0);
+
     private final boolean hidesTable;
     private long addedRows;
 
@@ -121,6 +128,18 @@ public final class Overlay {
             entries.replace(key, null, row == null ? TOMBSTONE : row);
             addedRows += (row == null ? 0 : 1) - (existed && !hidesTable ? 1 : 0);
         }
+    }
+
+    /** Adds a key's only change to the {@link #indexes}. */
+    void index(Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
+        for (int i = 0; newRow != null && i < indexes.size(); i++) {
+            indexes.get(i).addIfMoved(key, oldRow, newRow);
+        }
+    }
+
+    void forEachMap(Consumer<SpillingMap> visitor) {
+        visitor.accept(entries);
+        indexes.forEach(index -> visitor.accept(index.nodes()));
     }
 
     /** Sets or deletes the row under a key, which did or did not have one until now. */

@@ -12,8 +12,10 @@ import io.freshet.storage.MapOwner;
 import io.freshet.storage.Spilled;
 import io.freshet.storage.SpillingMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -39,6 +41,9 @@ public final class Table implements MapOwner {
 
     /** They cover the base alone. */
     private final List<ColumnIndex> indexes = new ArrayList<>(0);
+
+    /** Those that the unmerged layers came with. They follow no later change, so they may list a key that has moved on. */
+    private final Map<SpillingMap, List<ColumnIndex>> layerIndexes = new HashMap<>(0);
 
     private final List<RangeIndex> ranges = new ArrayList<>(0);
 
@@ -113,7 +118,10 @@ public final class Table implements MapOwner {
     @Override
     public void forEachMap(Consumer<SpillingMap> visitor) {
         visitor.accept(base);
-        unmerged.forEach(visitor);
+        for (SpillingMap layer : unmerged) {
+            visitor.accept(layer);
+            indexesOf(layer).forEach(index -> visitor.accept(index.nodes()));
+        }
         indexes.forEach(index -> visitor.accept(index.nodes()));
         ranges.forEach(index -> visitor.accept(index.tree().nodes()));
     }
@@ -182,12 +190,7 @@ public final class Table implements MapOwner {
 
     /** The index on this column, ready or not. */
     public @Nullable ColumnIndex indexOn(int column) {
-        for (ColumnIndex index : indexes) {
-            if (index.column().column() == column) {
-                return index;
-            }
-        }
-        return null;
+        return ColumnIndex.on(column, indexes);
     }
 
     /** Starts an index, unless the column has one. */
@@ -222,9 +225,33 @@ public final class Table implements MapOwner {
         return unmerged.isEmpty();
     }
 
-    /** Whether the index covers every row. If not, {@link #tidy} brings that closer. */
+    /** Whether the index and its {@linkplain #partsOf parts} cover every row. If not, {@link #tidy} brings that closer. */
     public boolean isReady(ColumnIndex index) {
-        return unmerged.isEmpty() && index.isBuilt();
+        return index.isBuilt() && (unmerged.isEmpty() || partsOf(index).size() > unmerged.size());
+    }
+
+    /** The index, and the layers' on its column. If there are several, they may list a key twice, or under a value that it has left. */
+    public List<ColumnIndex> partsOf(ColumnIndex index) {
+        if (unmerged.isEmpty()) {
+            return List.of(index);
+        }
+        return Stream.concat(
+                        Stream.of(index),
+                        unmerged.stream()
+                                .flatMap(layer -> Stream.ofNullable(
+                                        ColumnIndex.on(index.column().column(), indexesOf(layer)))))
+                .toList();
+    }
+
+    private List<ColumnIndex> indexesOf(SpillingMap layer) {
+        return layerIndexes.getOrDefault(layer, List.of());
+    }
+
+    /** Whether no statement waits for {@link #tidy}, or pays much for its being slow. */
+    boolean mayTidySlowly() {
+        return unmerged.size() <= 1
+                && indexes.stream().allMatch(this::isReady)
+                && ranges.stream().allMatch(range -> range.isBuilt() && isMerged());
     }
 
     /**
@@ -246,6 +273,7 @@ public final class Table implements MapOwner {
                     mergedUpTo, (key, value) -> writeBase(key, present.apply(key), Overlay.rowOf(value)));
             if (mergedUpTo == RowMapView.END) {
                 ofNewRows.remove(unmerged.removeFirst());
+                layerIndexes.remove(layer);
                 mergedUpTo = 0;
             }
             return true;
@@ -312,6 +340,7 @@ public final class Table implements MapOwner {
         base.stay();
         unmerged.clear();
         ofNewRows.clear();
+        layerIndexes.clear();
         unmerged.addAll(newUnmerged);
         mergedUpTo = 0;
         rowCount = rows;
@@ -325,10 +354,12 @@ public final class Table implements MapOwner {
         if (overlay.hidesTable() || (rowCount == 0 && overlay.onlyInserts())) {
             // There was no row to delete, so the overlay has no tombstone and can be the base.
             restore(overlay.entries, List.of(), overlay.entries.size());
-            indexes.replaceAll(index -> new ColumnIndex(index.column()));
+            indexes.replaceAll(index -> Objects.requireNonNullElseGet(
+                    ColumnIndex.on(index.column().column(), overlay.indexes), () -> new ColumnIndex(index.column())));
             ranges.replaceAll(index -> new RangeIndex(index.ranks()));
         } else {
             unmerged.add(overlay.entries);
+            layerIndexes.put(overlay.entries, overlay.indexes);
             if (overlay.onlyInserts()) {
                 ofNewRows.add(overlay.entries);
             }
