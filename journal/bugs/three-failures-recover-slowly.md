@@ -10,6 +10,6 @@ Script: `timed/three-failures-recover-slowly`. Found by the benchmark.
 
 **Measured.** The script's command gave 3.2 s at `270fa685`, in one run on 32 vCPUs that ran nothing else.
 
-**Tests.** `ReplayHorizonTest`, `StandbyPauseTest` and `StandbyPauseSimulationTest`.
+**Tests.** `ReplayHorizonTest` and `StandbyPauseSimulationTest`.
 
 **Cost.** Views stand still during the leap.

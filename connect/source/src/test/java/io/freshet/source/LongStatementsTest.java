@@ -142,7 +142,8 @@ class LongStatementsTest {
 
     @Test
     void aBigTransactionSpillsBeforeTheTableThatCommitsNeed() {
-        SimulatedSource source = loaded(1, "storage.memory_bytes", mapsOfPrimary(loaded(1)).getFirst().heapBytes() * 5 / 4);
+        SimulatedSource source = loaded(
+                1, "storage.memory_bytes", mapsOfPrimary(loaded(1)).getFirst().heapBytes() * 5 / 4);
         SpillingMap table = mapsOfPrimary(source).getFirst();
         assertThat(table.size()).isEqualTo(ROWS);
         Transaction big = source.writer.begin();

@@ -36,6 +36,10 @@ final class Preparation {
         this.grewAt = now;
     }
 
+    Upcoming upcoming() {
+        return upcoming;
+    }
+
     void listed(BigTransaction transaction, Duration now) {
         if (transaction.isLogged() || latest == null || latest.loggedThrough() != transaction.loggedThrough()) {
             grewAt = now;

@@ -1,21 +1,17 @@
 package io.freshet.controller.placement;
 
 import io.freshet.controller.moments.MomentLog;
-import io.freshet.controller.placement.Group.Member;
 import io.freshet.controller.placement.RangeReport.Phase;
-import io.freshet.core.Moment;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ShardMap;
 import io.freshet.source.BigTransaction;
 import io.freshet.source.SourceProbe;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -42,16 +38,11 @@ public final class Preparations {
     /** A transaction that has had no piece for this long loses its shadows, until it has another. */
     private static final Duration IDLE = Duration.ofMinutes(1);
 
-    /** No run foresees so far, unless the time has since been set back. */
-    private static final long FURTHEST_MICROS = 120_000_000;
-
-    /** The checkpoint that a group's next shadow waits for. */
-    private record Request(Upcoming upcoming, long origin, long number, Duration askedAt) {}
-
     private final Env env;
     private final ShadowCounters counters;
     private final Workers workers;
-    private final MomentLog moments;
+    private final Midnights midnights;
+    private final Origins origins;
     private final Function<String, @Nullable SourceProbe> probes;
 
     /** In the order of their turns. */
@@ -63,7 +54,6 @@ public final class Preparations {
     /** For a group that is yet to take over its views, the shadow of one that publishes them. */
     private final Map<Long, ShadowWatch> inherited = new HashMap<>();
 
-    private final Map<Long, Request> requests = new HashMap<>();
     private final Map<Long, Duration> lateSince = new HashMap<>();
 
     private Duration now = Duration.ZERO;
@@ -75,7 +65,8 @@ public final class Preparations {
             MomentLog moments,
             Function<String, @Nullable SourceProbe> probes,
             List<Run> runs) {
-        this.moments = moments;
+        this.midnights = new Midnights(workers, moments);
+        this.origins = new Origins(env, workers);
         this.env = env;
         this.counters = ShadowCounters.in(env.metrics());
         this.workers = workers;
@@ -115,7 +106,7 @@ public final class Preparations {
             if (upcoming != null) {
                 preparationOf(upcoming);
                 shadows.computeIfAbsent(run.group(), _ -> new ShadowWatch(run, upcoming, now));
-                requests.remove(run.group());
+                origins.forget(run.group());
             }
         }
     }
@@ -141,8 +132,7 @@ public final class Preparations {
     public @Nullable Part partOf(Run run) {
         ShadowWatch shadow = shadows.getOrDefault(run.group(), inherited.get(run.group()));
         if (shadow == null) {
-            Request request = requests.get(run.group());
-            return request != null && request.origin() == run.id() ? new Part.Save(request.number()) : null;
+            return origins.partOf(run);
         }
         Preparation preparation = preparationOf(shadow);
         if (run.id() == shadow.run().id()) {
@@ -181,10 +171,9 @@ public final class Preparations {
                 .removeIf(each -> !each.getValue().isListed()
                         && shadows.values().stream()
                                 .noneMatch(shadow -> shadow.upcoming().equals(each.getKey())));
-        requests.keySet().retainAll(groups.stream().map(Group::id).toList());
+        origins.keepOnly(preparations.isEmpty() ? List.of() : groups);
         inherited.clear();
         if (preparations.isEmpty()) {
-            requests.clear();
             lateSince.clear();
             return;
         }
@@ -200,7 +189,8 @@ public final class Preparations {
             } else {
                 lateSince.putIfAbsent(group.id(), now);
             }
-            askForCheckpoint(group, groups);
+            Optional<Upcoming> next = shadows.containsKey(group.id()) ? Optional.empty() : nextFor(group, groups);
+            origins.ask(group, next.map(this::preparationOf).orElse(null), now);
             noteSuccessors(group, groups);
         }
         preparations.forEach((upcoming, preparation) -> {
@@ -229,29 +219,15 @@ public final class Preparations {
                 .orElse(Long.MAX_VALUE);
     }
 
-    /** A group keeps to the first midnight that one of its runs has foreseen, since they may differ a little. */
     private void watchTheClock(List<Group> groups) {
-        Map<Long, Upcoming.Midnight> known = new HashMap<>();
+        List<Upcoming.Midnight> known = new ArrayList<>();
         preparations.forEach((upcoming, preparation) -> {
             if (upcoming instanceof Upcoming.Midnight midnight) {
                 preparation.unlisted();
-                known.put(midnight.group(), midnight);
+                known.add(midnight);
             }
         });
-        for (Group group : groups) {
-            Foreseen foreseen = group.members().stream()
-                    .map(member -> workers.foreseen(member.run()))
-                    .filter(Objects::nonNull)
-                    .max(Comparator.comparingLong(Foreseen::atMicros))
-                    .orElse(null);
-            Upcoming.Midnight next = known.getOrDefault(
-                    group.id(), foreseen == null ? null : new Upcoming.Midnight(group.id(), foreseen.atMicros()));
-            Moment latest = next == null ? null : moments.latest(group.sources());
-            long aheadMicros = next == null || latest == null ? 0 : next.atMicros() - latest.nowMicros();
-            if (next != null && aheadMicros > 0 && aheadMicros < FURTHEST_MICROS) {
-                preparationOf(next).foreseen(foreseen == null ? 0 : foreseen.rows(), now);
-            }
-        }
+        midnights.forEach(groups, known, (next, rows) -> preparationOf(next).foreseen(rows, now));
     }
 
     private void noteSuccessors(Group group, List<Group> groups) {
@@ -311,37 +287,13 @@ public final class Preparations {
                 counters.dropped().increment();
             }
         }
-        groups.forEach(group -> newShadow(group).ifPresent(started::add));
+        for (Group group : groups) {
+            origins.newShadow(group).ifPresent(shadow -> {
+                started.add(shadow);
+                counters.started().increment();
+            });
+        }
         return new Placement.Change(started, stopped);
-    }
-
-    private Optional<Run> newShadow(Group group) {
-        Request request = requests.get(group.id());
-        if (request == null) {
-            return Optional.empty();
-        }
-        Run origin = originOf(group, request).orElseThrow().run();
-        List<@Nullable Readiness> ranges = workers.readiness(origin);
-        if (!(ranges.getFirst() instanceof Readiness.Saved saved) || saved.request() != request.number()) {
-            return Optional.empty();
-        }
-        if (ranges.contains(new Readiness.Saved(saved.request(), saved.moment(), false))) {
-            preparationOf(request.upcoming()).declinedBy(origin);
-            requests.remove(group.id());
-            return Optional.empty();
-        }
-        if (!ranges.stream().allMatch(saved::equals)) {
-            return Optional.empty();
-        }
-        Run shadow = origin.shadowAt(saved.moment(), env.random().nextLong(1, Long.MAX_VALUE), request.upcoming());
-        LOG.info(
-                "Starting run {} of group {} on {}, to compute {} ahead",
-                shadow.id(),
-                group.id(),
-                shadow.workerNames(),
-                request.upcoming());
-        counters.started().increment();
-        return Optional.of(shadow);
     }
 
     private @Nullable String reasonToStop(ShadowWatch shadow, List<Group> groups) {
@@ -363,39 +315,6 @@ public final class Preparations {
                     : null;
         }
         return nextFor(group, groups).equals(Optional.of(shadow.upcoming())) ? null : "it is idle, or another is first";
-    }
-
-    private void askForCheckpoint(Group group, List<Group> groups) {
-        Upcoming next =
-                shadows.containsKey(group.id()) ? null : nextFor(group, groups).orElse(null);
-        Request request = requests.get(group.id());
-        if (request != null
-                && request.upcoming().equals(next)
-                && originOf(group, request).isPresent()) {
-            return;
-        }
-        requests.remove(group.id());
-        if (next != null) {
-            // Readers wait while a holder saves, so a standby is asked first.
-            origins(group).stream()
-                    .filter(member -> !preparationOf(next).wasDeclinedBy(member.run()))
-                    .min(Comparator.comparing(member -> member.health().leased()))
-                    .ifPresent(origin -> requests.put(
-                            group.id(),
-                            new Request(next, origin.run().id(), env.random().nextLong(1, Long.MAX_VALUE), now)));
-        }
-    }
-
-    private static List<Member> origins(Group group) {
-        return group.staying().stream()
-                .filter(member -> member.health().isReady())
-                .toList();
-    }
-
-    private static Optional<Member> originOf(Group group, Request request) {
-        return origins(group).stream()
-                .filter(member -> member.run().id() == request.origin())
-                .findFirst();
     }
 
     private Optional<Upcoming> nextFor(Group group, List<Group> groups) {
@@ -436,9 +355,9 @@ public final class Preparations {
             boolean isWaiting = shadow.isReady(now) || shadow.upcoming() instanceof Upcoming.Midnight;
             return isWaiting ? !isItsTurn : !hasPassed(STALL, shadow.advancedAt());
         }
-        Request request = requests.get(group.id());
-        if (request != null) {
-            return !hasPassed(STALL, request.askedAt());
+        Optional<Duration> askedAt = origins.askedAt(group);
+        if (askedAt.isPresent()) {
+            return !hasPassed(STALL, askedAt.get());
         }
         // No run can give a checkpoint now, but one that is making up for the last big transaction soon will.
         return !group.runs(health -> health.isSound() && health.phase() == Phase.CATCHING_UP)

@@ -1,11 +1,14 @@
 package io.freshet.store.publish;
 
+import io.freshet.store.protocol.FencingToken;
 import io.freshet.store.protocol.Publishing;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a run knows of its views in one shard, from the leader's reports. */
@@ -43,6 +46,30 @@ final class Standings {
     /** The oldest version among the views that the shard has, or 0 if it has none. */
     long oldestVersion() {
         return cohorts.stream().mapToLong(Cohort::version).min().orElse(0);
+    }
+
+    Stream<Cohort> under(FencingToken token) {
+        return cohorts.stream().filter(cohort -> cohort.isUnder(token));
+    }
+
+    LongSet heldUnder(FencingToken token) {
+        return LongOpenHashSet.toSet(under(token).flatMapToLong(cohort -> Arrays.stream(cohort.views())));
+    }
+
+    /** The furthest that a step from this version may go, so that the run could go on from wherever the views are. */
+    long leapLimit(long from, @Nullable Tenure own) {
+        boolean hasReached = own != null && own.hasReachedEveryView();
+        if (views.isEmpty() || (own != null && hasReached && own.views().size() == views.size())) {
+            return Long.MAX_VALUE;
+        }
+        return isComplete()
+                ? cohorts.stream()
+                        .mapToLong(cohort -> own != null && hasReached && cohort.isUnder(own.token())
+                                ? Long.MAX_VALUE
+                                : cohort.leapLimit(from))
+                        .min()
+                        .orElse(0)
+                : 0;
     }
 
     void update(Publishing.Report report, long tick) {
