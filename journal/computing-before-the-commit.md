@@ -78,4 +78,6 @@ We don't know whether it had a shadow. The suspect is the smaller surge 5 s earl
 
 Not run with shadows: ten million rows, kills at full size, the steady figures and `three-failures`. The limit on threads also applies to standbys and to moving state to files, so those runs matter.
 
-`StandbyPause` and the announcements stay. Steps that nobody prepared still need them: a followed database's, a backlog, a fan-out, and `freshet.prepare = off`.
+That suspect is now dealt with: while a run waits for a midnight, it gives up no view for its output, and its shadow's joins have no limit of rows. The script has not been run to its end since.
+
+A standby no longer lingers after a burst, which has not been timed on a quiet machine. The announcements stay. Steps that nobody prepared still need them: a followed database's, a backlog, a fan-out, and `freshet.prepare = off`.

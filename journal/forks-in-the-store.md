@@ -85,7 +85,7 @@ Lumen at full load on 32 cores, whose host was busy, with timestamps in the shar
 | Worst freshness, and worst read, after the acknowledgement | 1,376 and 814 | 2,629 and 2,065 |
 | Peak heap of a store and a gateway, MB, with garbage | 573 and 1,375 | 1,077 and 1,325 |
 
-The statements took 25.5 and 211 s, on a busy host. During the `COPY`, Lumen's own commits waited for up to 38 s, which has not been traced.
+The statements took 25.5 and 211 s, on a busy host. During the `COPY`, Lumen's own commits waited for up to 38 s, for [another reason](pacing-pieces.md#why-commits-waited-38-s-beside-ten-million-rows).
 
 We had expected the biggest view to be last. It was among the first, since its step joins two lists. The time went to the other 480 views: each difference was small enough to be added up and routed on the loop, and together they were not.
 
@@ -93,6 +93,6 @@ These runs had a third way, between the two: a difference of up to 4 MB was adde
 the last views of both runs had taken it or waited behind it. It is gone (the commit "Add up a modest difference in one task").
 
 `d5ab1eef0` sorted anything over 16 KB before the switch, joined it as runs, and put off their merge. It is reverted: with it, `SlowedFiltersSimulationTest` slowed nobody, so steps of 1,000 rows
-seem to have taken the path of big steps, where filters have no budget. The next try must keep to forks.
+seem to have taken the path of big steps, where filters have no budget. The second try keeps to forks, and does their sorting one view a turn. All views then had a `COPY` of ten million rows in 0.6 s, and of one million in 0.47 s, against 0.91.
 
 A store also hashed each row three times: for its checksum, to fetch its page early, and to add it. It now does so once. The gain was not measured.

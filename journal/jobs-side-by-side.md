@@ -43,4 +43,4 @@ Computing takes no simulated time, so no request ever arrived in the middle of a
 
 A job that starts again loses its work. Two big statements on the same rows both run until the first commits.
 
-An index covers only a table's base. From a seal until its layer is merged, statements that would use one scan the table or wait, as before. Each staged overlay needs an index of its own.
+A range index covers only a table's base, so from a seal until its layer is merged, statements that would use one wait. Other indexes [come with the layer](pacing-pieces.md#after-the-seal).

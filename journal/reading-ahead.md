@@ -36,7 +36,7 @@ A holder first looked for the seal among the pushed entries, and missed it whene
 
 At full size, making the shadows takes 1.5 to 3 s, which is as long as logging a million rows. So a transaction is begun once its statements have changed enough rows, before its commit.
 But it may never commit, and groups prepare transactions in the order of their beginnings. A scan could tell when it is nearly done, and a `COPY` can't. So an early beginning is aborted after 6 s, and made again at the commit.
-Its gain has not been timed.
+Its gain has not been timed alone.
 
 ## Drafts of PostgreSQL's
 

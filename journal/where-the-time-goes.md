@@ -164,6 +164,31 @@ The figures of earlier builds and of 0.4.1 are single runs too, from other sitti
 The worst freshness is a fifth to a third of 0.4.1's, and no view comes long after the rest. The statement pays: it takes 1.8 to 3.1 times as long, and a commit that conflicts with it waits as long.
 Views were already 0.5 to 0.9 s behind before the acknowledgement, so shortening the step after it would gain little by itself.
 
+## With the rows off the loop
+
+These runs are of the changes in `c8290a1a`, before they were rebased, on 32 vCPUs and 128 GB. Each is one run in a new cluster, with a sampling profiler in the busy nodes. None had a wrong answer, but only 3 views of each were recomputed.
+
+| | `COPY` 1M | `UPDATE` 1M | `COPY` 10M |
+| --- | --- | --- | --- |
+| Acknowledged after, s | 9.9 | 11.4 | 80 |
+| ... before; in 0.4.1 | 15.3; 5.0 | 12.0; 6.7 | 211, on a busy host; not run |
+| Worst freshness until then, and after, ms | 633, 635 | 491, 892 | 1,054, **2,798** |
+| From then until half, 90% and all of the views had it, ms | 332, 409, 466 | 405, 572, 813 | 267, 437, 615 |
+| Worst read, ms | 356 | 542 | 417 |
+| Lumen's worst commit until then, and after, ms | 240, 832 | 394, 328 | 1,610, **7,142** |
+| Worst commit of ten statements beside it, ms | 624 | 711 | 959 |
+| The shadows had read the last piece, s from their start | 5.5 to 7.4 | 9.5 to 9.7 | |
+| Longest pause of a collector: source or replica, worker, gateway, ms | 231, 262, 152 | under 40, 47, 82 | 194, 148, 202 |
+| Idle cores, and cores that the host withheld | 5.7, 0.3 | 6.3, 1.6 | 7.7, 0.0 |
+
+The time after the seal no longer grows with the size: all views had ten million rows in 0.6 s. That run's worst figures came 5 to 12 s later, in [a stall of the disk](pacing-pieces.md#after-the-seal).
+
+**What stands in the way of 500 ms.** The stores have switched about 0.1 s after the acknowledgement, and the rest is between them and the subscribers. On a starved host, half the views heard of the switch 0.26 s after the median shard had made it,
+and then applied it at once. So they wait in the feed's bulks, or for the mirror's loop, and not for sorting. Before the seal, the worst second is the one in which the shadows load their checkpoints.
+
+A later build, with the slow merge and without the standbys' lingering, ran only on a host that withheld 8 to 13 cores, where commits queued with no big statement. A `DELETE`, a `COPY` with a shard's leader killed, and `three-failures` gave no wrong answer.
+Views were 1.6 s behind at worst with that kill, and recovered from the three failures in 10 s. Those times say nothing of a quiet machine.
+
 ## The instruments
 
 **The old scenarios timed their own driver.** `bulk-update` drew a million rows under the traffic's lock after it had noted the start, and gave them back before it noted the end. It showed 10.7 and 10.5 s for a `COPY` and an `UPDATE`
