@@ -64,3 +64,24 @@ a follower's compiler. With all nodes and the driver in one, it got twice the co
 that it shares with other busy programs, and that was not measured.
 
 The first half would shrink if replicas served their logs before they had loaded their tables, and if a run leapt before the stores had told it their version. Neither was built.
+
+## With tables in files
+
+Followers and replicas [no longer load their tables](tables-in-files.md). One run on a calm host took 19.6 s all the same. Two on a host that withheld 3 to 5 cores took 26.4 and 22.6, and their logs and threads show why:
+
+| seconds after the start | first run | second, with `-XX:-C1ProfileBranches` |
+| --- | --- | --- |
+| `shipments`' voters have loaded | 2.2 to 3.7 | 2.9 to 3.8 |
+| they have replayed and elected | 6.9 | 4.7 |
+| the stores have leaders | 6.1 | 4.9 |
+| workers have loaded their checkpoints | 6.2 to 8.2 | 5.9 to 6.8 |
+| every group publishes | 20.2 | 15.9 |
+| no view is 2 s behind | 26.4 | 22.6 |
+
+- **The replay had taken the load's place**: 25 s of log took 4.5 s in cold code. A checkpoint now follows each move of a table to its files, when it is smallest. That was not timed.
+- **The machine is full from the third second on**, with 7 to 11 cores in compilers. The workers get 3 to 4 cores to leap with, and the gateways 5 to 8 for logins and the writers' backlog. A gateway's profile is flat: a quarter is the compiler,
+  and binding statements a tenth.
+- **Subscribers are the last 6 s.** Admitting them last would hand their cores to the leap, but they count toward the same finish, so we expect no gain while the machine is full. It was not built, and nor was serving a log before its replay.
+- Without profiles of branches the fill took 23.5 s in place of 17.1, on that noisy host. The option was not taken.
+
+The fill is bound differently. Of 17 s, about 4 go to the `CREATE`s and 3 to 4 pass before even the smallest group is ready. Then workers compute on 9 to 14 cores, since each group has only 8 slices, and the copies take 2 s.

@@ -41,3 +41,23 @@ A quiet 32-core machine, 25 s each, one run each:
 | by use | 4,498 and 4,536 | 3.45 and 3.21 | 26% | 9.4, 76 and 8.2, 66 ms |
 
 So 3 GB cost about 0.3 cores.
+
+The least for an index or a bag's changes then went from 2 MB to 1. The dataflows above, with a clock that runs as it would at full load, kept 197 MB in place of 243. At ten times the rate the first
+setting kept 331 MB by itself, and a commit took 28 µs in place of 33.
+
+## When memory is short
+
+The same dataflows with 9 or 16 MB of room for each slice. One run each, side by side on an overloaded machine, where ample memory took 33 + 1.3 µs.
+
+| | 9 MB: heap, and µs a commit | 16 MB |
+| --- | --- | --- |
+| the biggest structure moves | 95; 81 + 24 | 139; 55 + 14 |
+| a table counts as a quarter of its size | 92; 70 + 22 | |
+| structures may have nine tenths of the room, not half | 99; 75 + 22 | |
+| both, and an index counts four times | 99; 71 + 18 | 153; 44 + 7 |
+
+**Neither was kept.** They save a sixth to a quarter, but a table that is spared doubles its slots and passes its query's hard limit, as `SpillTest` showed with and without the bigger share. `167bb7056` has the
+weights. A table would have to move before it grows, which was not built, and nor was adding to a spilled group without reading it. So a sixth of the old memory still costs three times the CPU.
+
+**A cold disk.** With ample memory, but the files dropped from the page cache three times a second, a commit read 5.7 kB from the device. It took 59 µs of CPU in place of 36, and about twice as long by the clock,
+on an overloaded machine whose disk is virtual. One run.
