@@ -31,3 +31,15 @@ Full Lumen on a quiet 32-core machine, 25 s each, one run each, both with [the w
 | in files | 3,810 | 1,779 | 2.90 | 11,651 | 21.5 s | 16.1 s | 72 ms | 24 ms |
 
 That is 4.2 GB for 0.2 cores, or 0.35 if the other roles' cores are taken as the measure of each run's host. The page cache hardly grows, since checkpoints no longer hold the tables.
+
+**That run probably had no compaction in it.** In two later ones, of 100 and 30 s, voters and replicas took 3.5 and 3.3 cores, where those with tables on the heap took 2.7 and 2.9. So the price is nearer 0.6 cores.
+Compacting 16 files at a time in place of 8 should save a quarter of that, and was not tried.
+
+## Under faults
+
+One run each at `167bb7056`, on a host that withheld under one core. No answer was wrong.
+
+- `node-loss`: the worst freshness was 0.35 s for any node but a gateway, which cost 1.1 s and its own subscribers 2.9. That is [as before](../docs/figures.md).
+- **The new primary of `shipments` fell behind for 3 s, and commits waited up to 1.5 s.** It has cold code as well as tables in files, and no run with tables on the heap was set beside it. If the files are the cause, more
+  threads for the way back are the first thing to try.
+- `three-failures`: all views were fresh 4.3 s after the last fault, where an earlier run on another host had 3.2.
