@@ -31,3 +31,5 @@ sorting and merging the mirrors' runs, at 0.26, and then encoding lines, at 0.18
 | Gather four times the rows before a small view is sorted | Not built. By the profile it would save 0.05 cores, and every read by key would hash four times as many. |
 
 What is left is to write less often: a longer interval between moments, or clients that pipeline their commits. The first is paid in freshness, and the second is another load.
+
+Two later runs at full size, with the kept change, took 4.9 and 4.7 cores, at a p99 of 95 and about 200 ms. The second's host withheld much of its CPU. Neither shows a gain.
