@@ -37,7 +37,7 @@ Compacting 16 files at a time in place of 8 should save a quarter of that, and w
 
 ## Under faults
 
-One run each at `167bb7056`, on a host that withheld under one core. No answer was wrong.
+One run each, shortly before `167bb7056`, on a host that withheld under one core. No answer was wrong.
 
 - `node-loss`: the worst freshness was 0.35 s for any node but a gateway, which cost 1.1 s and its own subscribers 2.9. That is [as before](../docs/figures.md).
 - **The new primary of `shipments` fell behind for 3 s, and commits waited up to 1.5 s.** It has cold code as well as tables in files, and no run with tables on the heap was set beside it. If the files are the cause, more

@@ -32,7 +32,7 @@ What do tables in files, smaller structures in workers and smaller heaps each sa
 
 Full Lumen on 32 cores, planned for 120 to 128 GB, for 25 to 30 s. One run each, and the last on another machine. MiB proportional:
 
-| | 0.4.1 | [state by use](memory-by-use.md) | and [tables in files](tables-in-files.md) | and [small heaps](small-heaps.md), with 1 MB for an idle index (`167bb7056`) |
+| | 0.4.1 | [state by use](memory-by-use.md) | and [tables in files](tables-in-files.md) | and [small heaps](small-heaps.md), with 1 MB for an idle index (shortly before `167bb7056`) |
 | --- | --- | --- | --- | --- |
 | workers | 7,546 | 4,498 | 4,536 | 3,570 |
 | voters | 5,832 | 6,062 | 3,810 | 3,331 |
