@@ -28,6 +28,7 @@ The other side has one row for a key between steps, but within one its changes c
 times their counts, which is the row once all changes have come. Sixteen bytes lie in the entry.
 
 By itself it took the profile from 4,738 samples to 2,983, and the state from 86 MB to 54. Nothing that another join shares is fused, so a group can't come to hold a table twice.
+Lumen's dataflows at a tenth of its size, once each, took 26.9 µs a commit and 489 MB with it, and 27.3 µs and 507 MB without.
 What is left has no peak: a fifth waits for memory, a quarter encodes and decodes rows for two exchanges, and an eighth takes the input in.
 
 ## Cells without sort keys
