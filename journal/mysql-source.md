@@ -67,12 +67,24 @@ Trying the feature by hand found what it had not:
 Positions are Freshet's own, so the driver takes one from it, that of the load, and counts two for each GTID since. Any other numbering would show as wrong answers. Each commit's GTID comes from `session_track_gtids`.
 The driver and the tests have a client of 150 lines, since a release may not hold either JDBC driver.
 
-With a replica that synced every commit, the source fell 40 s behind at 900 commits a second on a busy machine, and a run at half size did not end in four minutes. Like PostgreSQL's standby, the benchmark's replica no longer does.
+## Lumen with its carriers in MySQL
+
+The target was a p99 of 300 ms at half size. **It is missed by far, and the cause is not traced.**
+
+| Run | MySQL's commits a second | Result |
+| --- | --- | --- |
+| Scale 0.02, on a busy machine | 120 | p99 526 ms. All 600 views were checked, and none was wrong. |
+| Scale 0.15, on a busy machine, with a replica that synced every commit | 900 | 40 s behind |
+| Half size, with that replica | 3,000 | It did not end in four minutes. |
+| Half size, with a replica that doesn't sync, like PostgreSQL's standby | 3,000 | p99 15 s, and 9 s behind at the end. No answer was wrong. |
+
+We guessed that the replica's syncs were the limit, and that was at best a part. The views waited for changes from the replica, while capture took 1.4 cores for all three sources and holds 6 ms.
+The replica's appliers are still the first suspect, but nobody has read its lag. Next, read it during a run, and run with no replica listed. If it is the replica, a stream should leave one that lags for the primary.
 
 ## The first copy
 
-20 million rows took 23.3 s over TLS, in one run on a fresh machine of 32 cores, or 0.86 million a second. The aim was 1.3. In another run MySQL spent 1.35 µs of CPU on a row, of which about 0.4 was the scan for a chunk's end, and the connector 0.6.
-So four sessions should give over 2 million a second, and the rest of the time has not been traced.
+The aim was 1.3 million rows a second. Three copies of 20 million rows over TLS, one after another on a quiet machine of 32 cores, made 1.72, 1.02 and 1.14 million. Why a cluster's later copies are slower has not been traced.
+An earlier run made 0.86 million, but its time included a first read of the table. MySQL spends 1.35 µs of CPU on a row, of which about 0.4 is the scan for a chunk's end, and the connector 0.6.
 
 ## What is left
 

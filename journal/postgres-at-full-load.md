@@ -101,7 +101,7 @@ Set aside: spacing holds by the share of all commits that they stop. It would br
 ## Naming the hold sooner
 
 The view said so after 0.8 to 3 s, for two reasons. The controller looked for news at once only when a single source had stalled, and a starved view's sources each go on. And it waited 700 ms, since a lagging standby also makes
-the last joint moment old. Now it compares that moment with each source's own latest, which rules lag out, and speaks after 200 ms. `MomentFinderTest` has it within 300 ms of simulated time. A view that luck still moves on is not told to get a hold.
+the last joint moment old. Now it compares that moment with each source's own latest, which rules lag out, and speaks after 200 ms. `MomentFinderTest` has it within 300 ms of simulated time, and in one run over 16 real servers the first look at a new view had it. A view that luck still moves on is not told to get a hold.
 
 ## Groups of capture nodes
 
