@@ -57,7 +57,8 @@ What remains is about 1 µs a change on each of three voters, and the mirror's s
 
 ## What it costs Chorus
 
-Do groups by tables, fused joins and the rest make Chorus dearer than in `1f468dc9`? Only a whole quiet machine can say.
+Do groups by tables, fused joins and the rest make Chorus dearer than in `1f468dc9`? Only a whole quiet machine can say, and that run has not been made.
+At a scale of 0.03 it ran with no wrong answer in 120 views, 83 reads and 236 subscribers' sums.
 
 ## Groups by tables
 
