@@ -3,6 +3,7 @@
 One writer goes round the sources, and adds one to each's counter. So at a real moment no counter is above an earlier source's, or two
 below it. Every answer of a view, a query or a transaction, through any of four gateways, must be so. A query or a transaction must also
 hold all that was acknowledged before it, and a view all that anybody has seen of it. SEED and SECONDS_OF_LOAD vary the run.
+With STUTTER=1 a view joins all nine, and the only faults are short pauses of primaries, which a moment waits out.
 """
 
 import os
@@ -118,6 +119,15 @@ def change_views(db):
         make(db, f"passing{counts['views made']}", draw.sample(SOURCES, draw.choice([2, 2, 3])))
 
 
+def stutter():
+    primaries = cluster.nodes(role="source", leader=True)
+    for node in faults.choices(primaries, k=40):
+        cluster.pause(node)
+        time.sleep(faults.uniform(0.02, 0.2))
+        cluster.resume(node)
+        time.sleep(faults.uniform(0, 0.1))
+
+
 for source in SOURCES:
     cluster.connect().execute(
         f"CREATE TABLE s{source}.t (id int PRIMARY KEY, n int); INSERT INTO s{source}.t VALUES (1, 0)"
@@ -131,7 +141,11 @@ for client in read_view, read_view, subscribe, subscribe, subscribe:
 # Each of these asks for a moment of all the sources, so they must leave time for the circles' own.
 keep_doing(read_tables, 0.4)
 keep_doing(read_at_a_moment, 0.3)
-trial.repeat(lambda: trial.strike(faults, ["source", "source", "controller", "gateway", "worker", "store"]), 1)
+if os.environ.get("STUTTER"):
+    make(cluster.connect(), "whole", tuple(SOURCES))
+    trial.repeat(stutter)
+else:
+    trial.repeat(lambda: trial.strike(faults, ["source", "source", "controller", "gateway", "worker", "store"]), 1)
 time.sleep(int(os.environ.get("SECONDS_OF_LOAD", 70)))
 problems = trial.finish()
 for name, sources in views.items():
