@@ -18,6 +18,51 @@ Names in capitals are [the checker's checks](../testing/checker/README.md#promis
 [trials](../testing/checker/TRIALS.md). A verdict names the latest commit at which any of its evidence was taken, and [the runs](#the-runs) say what ran at each.
 For an open bug, it may be a commit at which the script was listed as open and not run again.
 
+## The features of 0.5.0
+
+A model that had written none of them used each on running clusters. The machine's load was 60 to 340, so no time limit was judged. Names in italics are [probes](../testing/checker/probes).
+
+What broke:
+
+| promise | finding | now |
+| --- | --- | --- |
+| P371 | Three backups at once with `--keep 1` each succeeded, and [deleted the others](../testing/bugs/lost/overlapping-backups-prune-each-other.py). None was left. | Fixed |
+| P296 | A generated MySQL column that reads a `TIMESTAMP` was a day off: a virtual one after an update from another time zone, and a stored one after a rebuild there. | Fixed, and not tried again from outside |
+| | A transaction that began as a followed table was altered [never got its first read](../testing/bugs/hang/transaction-waits-for-a-view-whose-table-was-altered.py). It showed over MySQL, and 0.4.1 has it over PostgreSQL. | Fixed |
+| | An open transaction that had locked a PostgreSQL table [stalled its whole source](../testing/bugs/hang/open-transaction-with-a-locked-table-stalls-its-source.py), since bytes of its rows were taken for its commit record. It showed as a `keep_pace()` that timed out. The first small script passed, because its rows lay otherwise in the log. | Fixed |
+| | After an append table's first `ALTER TABLE ... SET (expire_by ...)`, runs were rebuilt again and again because their rows differed from the store's. No client saw a wrong row (*expiry*, with `KAFKA=1`). | Fixed. The same probe passes. |
+| | A rollup's row with a NULL key could not be written, and `min` of some types was refused. | Fixed, and not tried again from outside |
+
+What held:
+
+| promises | commit | trial |
+| --- | --- | --- |
+| P261, P262 | `c41336b6b` | Seals held for 6 s, by workers that ran a twentieth of the time, beside 20 events: hang-ups, a paused and a killed gateway, cancels, a timeout, a paused primary, `REVOKE`, DDL, a backup, and a second big transaction. Each landed whole or not at all, and never late. Half were repeated at `b44813cb3`. |
+| | `c41336b6b` to `a8296598c` | *wide-writers* four times, with 1,135 commits: with held seals, with state and stores that spill, and with tables in files under kills of primaries and replicas |
+| P263 | `c41336b6b` | `keep_pace()` in 20 situations. A paced job of 400,000 rows showed 0.3 s after its commit. While capture's leader is paused it waits for its whole timeout. |
+| | `c41336b6b` | *midnights*: 12 surges computed ahead, through four faults and a big transaction |
+| | `c41336b6b`, `d14e77a46` | *carried-views* three times, with 13,000 requests. Only the last, which had no faults, counted the views that were set apart. |
+| P10 | `b44813cb3` | 59 views of fused joins, first rows and JSON lists beside PostgreSQL, in 7,788 reads. One gave no error where PostgreSQL divides by zero in a group that the join then drops. |
+| P350 | `c8290a1a0` | *pipelines*: 137,000 transactions, through ten faults and with cancels and hang-ups. No `40003` was drawn. |
+| P320, P321 | `b44813cb3`, `a8296598c` | *expiry* on a built-in source that `CREATE SOURCE` had added, also with tables in files. 16 odd rollups, through a restore |
+| P292 to P296, P298 | `c41336b6b` to `ab51b8b0f` | MySQL 8.4 and 9.6: 42 types by copy and by log, over 40 odd statements and settings, 16 odd keys copied under writes and a kill, 11 collations, and views through changes of type. Transfers stayed whole through XA, a purge, switchovers and kills. Four restores that reused GTIDs stopped the source or took a new snapshot. |
+| P351, P352 | `ab51b8b0f` | Growing to five voters while two leaders were killed. Then three rounds in which two of each group were killed, paused, wiped or put back. None of 11,357 commits was lost. |
+| P11 | `fe351dcd4` | *many-sources* with a view of nine, whose primaries were paused for 20 to 200 ms |
+| P370 | `a8296598c` | A killed command, killed replicas, a paused server, a truncated and a missing object, a wrong key, and odd prefixes |
+| P372 | `ab51b8b0f` | Three machines with agents, each stopped and then each wiped, going by `/readyz` alone. None of 10,735 commits was lost. Transactions waited 5.9 s at worst. |
+
+The checker and the upgrade:
+
+| commit | run | result |
+| --- | --- | --- |
+| `01451e43b` | `--scale 0.01 --sinks postgres --random 840`, with the seed 831 and tables in files, on eight cores at a load of up to 340 | No wrong answer in 13 faults. It failed `TRUE_LAG` 18 times in 50,319. In those that were examined, a starved gateway delivered 7 s late, and the check allows 2 s. In `rolling-restart` views were 195 s behind. |
+| `01451e43b` | *wide-writers* from 0.4.1: forward, back, forward and raised | Every step ended, but the time limit came before the record was judged. Transactions waited up to 48 s. |
+| `f0fb14e4b` | `--scale 0 --sinks postgres --random 480`, with the seed 832 and tables in files | Passed: 9 faults, and one that was not dealt. This load is lighter, so it doesn't clear the failure above. |
+| `f0fb14e4b` | *wide-writers* from 0.4.1 again | Passed: 2,883 commits and 24,739 answers. In both runs all eight writers waited about 30 s just as the cluster had gone back to 0.4.1. The cause is not known. |
+
+Not tried: the Helm chart, `backup --every`, sinks over MySQL or expiring tables, expiry of upsert tables, a MySQL promotion that loses commits during a copy, the spared hold, `pg_monitor`, the list of gateways,
+merged steps for subscribers, full disks under tables in files, and any transaction of millions of rows.
+
 ## Since 0.4.1
 
 A model that had written none of the fixes ran the checker four times, on six cores of a machine at a load of about 100 to 250. So no time limit was judged.
