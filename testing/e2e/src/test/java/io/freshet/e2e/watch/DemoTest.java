@@ -13,6 +13,7 @@ import io.freshet.cli.cluster.Poll;
 import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
 import io.freshet.servers.KafkaBroker;
+import io.freshet.servers.MysqlServer;
 import io.freshet.servers.PostgresCluster;
 import io.freshet.servers.PostgresPrograms;
 import io.freshet.servers.PostgresServer;
@@ -163,7 +164,10 @@ class DemoTest {
     @Test
     void everyMetricThatIsNamedAnywhereIsServed() throws Exception {
         try (PostgresServer target = PostgresServer.start();
+                MysqlServer mysql = MysqlServer.primary(9);
                 KafkaBroker broker = KafkaBroker.start()) {
+            psql("CREATE SOURCE shop FROM MYSQL (primary '%s')".formatted(mysql.url("shop")));
+            psql("CREATE TABLE shipments.brief (at timestamptz PRIMARY KEY) WITH (expire_by = at, expire_after = '1 s')");
             psql("CREATE SOURCE topics FROM KAFKA (brokers '%s')".formatted(broker.address()));
             psql("CREATE MATERIALIZED VIEW sunk AS SELECT count(*) AS n FROM shipments.depots");
             psql("CREATE SINK measured FROM sunk INTO POSTGRES (url '%s', table 'sunk', key (n))"
@@ -172,6 +176,8 @@ class DemoTest {
         } finally {
             psql("DROP MATERIALIZED VIEW IF EXISTS sunk CASCADE");
             psql("DROP SOURCE IF EXISTS topics");
+            psql("DROP SOURCE IF EXISTS shop");
+            psql("DROP TABLE IF EXISTS shipments.brief");
         }
     }
 
