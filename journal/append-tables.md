@@ -42,4 +42,5 @@ Capture took 5.7 cores, workers 6.6 and stores 3.0. The disks took 594 MB a seco
 The workers' state still grew, which the earlier entry could not explain. **The top-k was planned in two stages,** since the optimizer guessed that the keys were few. The first stage takes its rows back, so the second didn't count as
 append-only, and kept every row that had ever been the latest of a slice. A top-k by key over an append table now has one stage.
 
-**The next question,** for such a machine: what does that gain, and does the rate hold for as long as the disk lasts?
+With that, at `34845f196`, one more run of 70 s took 490,000 a second, on a host that withheld 1.2 cores. The workers fell to 2.2 cores and their disk stayed at 71 MB. **Freshness was no better:** from acknowledgement to the
+latest position, a p50 of 0.48 s and a p99 of 8.1 s. Computing had a p99 of 88 ms, and the stores' applying of 3.8 s. Capture's disk reached 11 GB and its memory 9.5 GB. Five minutes have not been run.

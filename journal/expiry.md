@@ -61,6 +61,9 @@ A row on which the rollup fails stays in its table. Dropping it would lose a tot
 
 Deleting 100 rows of 2 million by a range took 6 ms from a Python client, against 2 s before, once the second such statement had started an index. The first after a load of 1.9 million rows took 0.43 s.
 
+One run through `psql` on a 32-core virtual machine, at `34845f196`: `ALTER TABLE` gave a table of 2 million pings an expiry in 49 ms, and 848,000 of them went into an hourly rollup in 13.3 s. The hourly view's sums were the
+same before and after, and the worst lag sampled was 148 ms. Commits to another table of the source meanwhile had a p50 of 3.5 ms and a p99 of 25 ms.
+
 **The hour at 50,000 events a second was not finished.** It ran on seven cores of a machine that other work kept at a load of 60 to 370, with events expiring after five minutes into a rollup. From its 10th minute to its 37th the
 cluster and its broker had between 11.3 and 15.1 GB on disk, with no trend. Most of that is the replicas' 15 minutes of log, and the latest-position view, which keeps every event that has yet to expire. Then the starved
 capture nodes held 20 elections in seven minutes, the views fell over six minutes behind, and it was stopped at 20 GB. No frontier had been wrong. It says nothing of freshness, and memory was not recorded.
