@@ -69,7 +69,7 @@ The driver and the tests have a client of 150 lines, since a release may not hol
 
 ## Lumen with its carriers in MySQL
 
-The target was a p99 of 300 ms at half size. **It is missed by far, and the cause is not traced.**
+The target was a p99 of 300 ms at half size. **It is missed by far.**
 
 | Run | MySQL's commits a second | Result |
 | --- | --- | --- |
@@ -79,7 +79,8 @@ The target was a p99 of 300 ms at half size. **It is missed by far, and the caus
 | Half size, with a replica that doesn't sync, like PostgreSQL's standby | 3,000 | p99 15 s, and 9 s behind at the end. No answer was wrong. |
 
 We guessed that the replica's syncs were the limit, and that was at best a part. The views waited for changes from the replica, while capture took 1.4 cores for all three sources and holds 6 ms.
-The replica's appliers are still the first suspect, but nobody has read its lag. Next, read it during a run, and run with no replica listed. If it is the replica, a stream should leave one that lags for the primary.
+A later run at the same rate, with few rows on a busy machine, read both servers. The replica lacked 11,400 transactions, or 4.2 s of them, when the views were 4.2 s behind. So there the lag was all the replica's own.
+Next, give it more appliers than its default, and run with no replica listed. A stream could also leave a replica that lags for the primary.
 
 ## The first copy
 
