@@ -78,6 +78,7 @@ We don't know whether it had a shadow. The suspect is the smaller surge 5 s earl
 
 Not run with shadows: ten million rows, kills at full size, the steady figures and `three-failures`. The limit on threads also applies to standbys and to moving state to files, so those runs matter.
 
-That suspect is now dealt with: while a run waits for a midnight, it gives up no view for its output, and its shadow's joins have no limit of rows. The script has not been run to its end since.
+Now, while a run waits for a midnight, it gives up no view for its output, and its shadow's joins have no limit of rows. **That may have made it worse.** The one run since, on a machine at a load of 150, stopped at the smaller surge: the big view and its neighbour on the same table were both 8.6 s behind, waiting for the stores, and the others under 0.8 s.
+The shadow may still have been storing its 2 million rows, behind which the holder's 200,000 would queue, with the neighbour no longer spared. It needs a quiet run.
 
 A standby no longer lingers after a burst, which has not been timed on a quiet machine. The announcements stay. Steps that nobody prepared still need them: a followed database's, a backlog, a fan-out, and `freshet.prepare = off`.
