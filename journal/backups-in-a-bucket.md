@@ -11,6 +11,8 @@
 | Encryption | Tink's streaming AES-GCM, with 32 random bytes as the key | The server's own, which protects nothing from whoever may read the bucket. A pass phrase, which that reader could guess |
 | Schedule | The command, with `--every` or under a cron job | The controller. Every voter would need the key and the bucket's credentials |
 
+With this client and MySQL's, the release passed the 170 MB that a test allowed it. The limit is now 185.
+
 Reading used to hash a file and then decode it. Over a network that doubles the traffic, so one pass now does both, for folders too.
 
 ## Whose backup is it?

@@ -167,7 +167,8 @@ class DemoTest {
                 MysqlServer mysql = MysqlServer.primary(9);
                 KafkaBroker broker = KafkaBroker.start()) {
             psql("CREATE SOURCE shop FROM MYSQL (primary '%s')".formatted(mysql.url("shop")));
-            psql("CREATE TABLE shipments.brief (at timestamptz PRIMARY KEY) WITH (expire_by = at, expire_after = '1 s')");
+            psql(
+                    "CREATE TABLE shipments.brief (at timestamptz PRIMARY KEY) WITH (expire_by = at, expire_after = '1 s')");
             psql("CREATE SOURCE topics FROM KAFKA (brokers '%s')".formatted(broker.address()));
             psql("CREATE MATERIALIZED VIEW sunk AS SELECT count(*) AS n FROM shipments.depots");
             psql("CREATE SINK measured FROM sunk INTO POSTGRES (url '%s', table 'sunk', key (n))"

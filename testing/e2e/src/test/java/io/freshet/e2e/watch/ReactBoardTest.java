@@ -19,6 +19,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The JavaScript package and its React hook in a real browser, on a page of another site that signs on with tokens. */
 class ReactBoardTest {
@@ -35,8 +37,9 @@ class ReactBoardTest {
         }
     }
 
-    @Test
-    void aBoardFollowsItsPagesItsEntitlementItsTokenAndAnyGateway() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aBoardFollowsItsPagesItsEntitlementItsTokenAndAnyGateway(int gatewaysGiven) throws IOException {
         String script = Program.run(List.of(
                         TOOLS.resolve("esbuild").toString(),
                         "--bundle",
@@ -71,8 +74,9 @@ class ReactBoardTest {
             List<String> origins = Stream.of(1, 2)
                     .map(gateway -> Site.of(cluster.gateway(gateway)).origin())
                     .toList();
-            // It has to learn of the second.
-            Page page = browser.open(issuer.url() + "/index.html?gateway=" + origins.getFirst());
+            // With one, it has to learn of the second.
+            Page page = browser.open(issuer.url() + "/index.html?gateway="
+                    + String.join("&gateway=", origins.subList(0, gatewaysGiven)));
             Locator busiest = page.locator("#busiest li");
             assertThat(busiest).hasText(new String[] {"d 4", "c 3", "b 2"});
 
