@@ -39,11 +39,12 @@ What held:
 | --- | --- | --- |
 | P261, P262 | `c41336b6b` | Seals held for 6 s, by workers that ran a twentieth of the time, beside 20 events: hang-ups, a paused and a killed gateway, cancels, a timeout, a paused primary, `REVOKE`, DDL, a backup, and a second big transaction. Each landed whole or not at all, and never late. Half were repeated at `b44813cb3`. |
 | | `c41336b6b` to `a8296598c` | *wide-writers* four times, with 1,135 commits: with held seals, with state and stores that spill, and with tables in files under kills of primaries and replicas |
+| | `b0c21480b` | Look-ups by an indexed column straight after each of six updates of all its 150,000 rows, three times across a kill of the primary |
 | P263 | `c41336b6b` | `keep_pace()` in 20 situations. A paced job of 400,000 rows showed 0.3 s after its commit. While capture's leader is paused it waits for its whole timeout. |
 | | `c41336b6b` | *midnights*: 12 surges computed ahead, through four faults and a big transaction |
 | | `c41336b6b`, `d14e77a46` | *carried-views* three times, with 13,000 requests. Only the last, which had no faults, counted the views that were set apart. |
 | P10 | `b44813cb3` | 59 views of fused joins, first rows and JSON lists beside PostgreSQL, in 7,788 reads. One gave no error where PostgreSQL divides by zero in a group that the join then drops. |
-| P350 | `c8290a1a0` | *pipelines*: 137,000 transactions, through ten faults and with cancels and hang-ups. No `40003` was drawn. |
+| P350 | `c8290a1a0` | *pipelines*: 137,000 transactions, through ten faults and with cancels and hang-ups. Then 171,000 on five voters, with tables in files, at `b0c21480b`. No `40003` was drawn. One run hung and gave no verdict, most likely because the client's blocking cancel kept the probe from resuming a paused gateway. |
 | P320, P321 | `b44813cb3`, `a8296598c` | *expiry* on a built-in source that `CREATE SOURCE` had added, also with tables in files. 16 odd rollups, through a restore |
 | P292 to P296, P298 | `c41336b6b` to `ab51b8b0f` | MySQL 8.4 and 9.6: 42 types by copy and by log, over 40 odd statements and settings, 16 odd keys copied under writes and a kill, 11 collations, and views through changes of type. Transfers stayed whole through XA, a purge, switchovers and kills. Four restores that reused GTIDs stopped the source or took a new snapshot. |
 | P351, P352 | `ab51b8b0f` | Growing to five voters while two leaders were killed. Then three rounds in which two of each group were killed, paused, wiped or put back. None of 11,357 commits was lost. |

@@ -104,7 +104,8 @@ def burst(connection, session, draw):
             wire.send_query_prepared(f"read_{source}".encode(), [str(sent.ticket).encode()])
             wire.pipeline_sync()
     if (whim := draw.random()) < 0.1:
-        connection.cancel()
+        # A plain cancel would keep every thread waiting, also the one that resumes a paused gateway.
+        connection.cancel_safe()
     elif whim < 0.13:
         time.sleep(draw.random() / 100)
         connection.close()
