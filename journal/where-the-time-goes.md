@@ -189,6 +189,90 @@ and then applied it at once. So they wait in the feed's bulks, or for the mirror
 A later build, with the slow merge and without the standbys' lingering, ran only on a host that withheld 8 to 13 cores, where commits queued with no big statement. A `DELETE`, a `COPY` with a shard's leader killed, and `three-failures` gave no wrong answer.
 Views were 1.6 s behind at worst with that kill, and recovered from the three failures in 10 s. Those times say nothing of a quiet machine.
 
+## Beside release 0.4.1
+
+`2487fb25` and release 0.4.1 (`1f468dc9`) took turns, the release first, three times each. They had a virtual machine of 32 AMD EPYC vCPUs and 128 GB to themselves, a new one for each of the three parts below.
+The driver of `2487fb25` drove both, with `--from-release` for 0.4.1. Every run is here, in order. None had a wrong answer or a phantom.
+
+### Steady load
+
+`freshet bench --seconds 30 --check-every 20`. A star marks a void run.
+
+| | `2487fb25` | 0.4.1 |
+| --- | --- | --- |
+| The driver was late at p99, ms | 25.2\*, 5.8, 7.3 | 507.5\*, 9.9, 6.8 |
+| The vCPUs waited for the host, s | 300\*, 2, 8 | 1,244\*, 3, 3 |
+| Freshness p50, ms | 45.6\*, 45.6, 44.8 | 107.0\*, 42.5, 42.2 |
+| Freshness p99, ms | 94.4\*, 89.1, 87.0 | 526.4\*, 78.6, 75.5 |
+| Worst freshness, ms | 194\*, 255, 143 | 956\*, 196, 159 |
+| Commit p50, ms | 11.3\*, 11.7, 10.7 | 70.8\*, 10.3, 10.4 |
+| Commit p99, ms | 38.3\*, 69.2, 29.2 | 1,157.6\*, 25.6, 25.2 |
+| Read p99, ms | 28.0\*, 22.0, 22.9 | 199.2\*, 20.2, 18.6 |
+| Loading, s | 34.5\*, 22.3, 22.2 | 24.6\*, 19.7, 19.3 |
+| Filling, s | 17.5\*, 16.5, 16.8 | 27.2\*, 15.8, 15.4 |
+| Cores, all nodes | 14.77\*, 14.39, 14.60 | 12.84\*, 12.42, 12.27 |
+| Of those, gateways | 4.69\*, 4.95, 4.83 | 4.81\*, 4.86, 4.82 |
+| Workers | 3.77\*, 3.93, 3.84 | 3.23\*, 3.04, 2.95 |
+| Sources | 2.75\*, 2.28, 2.99 | 2.10\*, 2.04, 2.00 |
+| Replicas | 1.50\*, 1.15, 0.97 | 0.68\*, 0.49, 0.51 |
+| Proportional memory, MB | 12,087\*, 12,238, 12,185 | 22,711\*, 21,993, 21,882 |
+| Page cache, MB | 12,481\*, 12,016, 12,023 | 14,061\*, 11,180, 11,787 |
+
+In the valid runs the new build takes 44% less memory, but 17% more cores, and its freshness at p99 is 11 ms worse. The extra cores are in workers, sources and replicas, the three roles whose state
+[left the heap](where-the-memory-goes.md#the-answer). That is the likely cause, but no run here separates it from the other changes. Before that move, `4875dea1` was level with the release, in runs of 60 s:
+
+| | 0.5.0 (`4875dea1`) | 0.4.1 (`1f468dc9`) |
+| --- | --- | --- |
+| Freshness p50, ms | 41, 40, 41 | 42, 41, 40 |
+| Freshness p99, ms | 70, 69, 73 | 78, 71, 71 |
+| Worst freshness, ms | 125, 180, 144 | 231, 141, 217 |
+| Commit p50, ms | 10.6, 11.3, 10.9 | 10.6, 10.6, 10.5 |
+| Commit p99, ms | 24.0, 25.8, 25.2 | 26.1, 23.9, 23.9 |
+| Read p99, ms | 18.1, 16.7, 17.3 | 17.0, 17.7, 17.3 |
+| Filling all views, s | 15.7, 14.7, 14.7 | 18.8, 15.3, 15.4 |
+| Cores, all nodes | 11.5, 10.8, 11.8 | 12.5, 11.4, 11.1 |
+| Memory, MB | 24,443, 26,031, 25,874 | 24,711, 25,820, 25,063 |
+
+A build shortly before `167bb7056`, after the move, took 13.0 cores at a p99 of 73 ms in one run of 30 s, with 12,122 MB of proportional memory against the release's 21,632.
+
+### An update of a million rows
+
+`freshet bench --big update --check-every 20`. **All six runs were void**, because the driver was late, and it was later beside the new build. The vCPUs waited 1 to 6 s for the host in each.
+
+| | `2487fb25` | 0.4.1 |
+| --- | --- | --- |
+| The driver was late at p99, ms | 136, 158, 73 | 19, 31, 16 |
+| Acknowledged after, s | 15.2, 17.4, 10.0 | 5.8, 5.2, 4.8 |
+| Worst freshness, ms | 596, 629, 440 | 3,204, 2,382, 2,416 |
+| The last view had it, ms after the acknowledgement | 499, 532, 371 | 2,893, 2,315, 2,309 |
+| Worst read, ms | 378, 432, 239 | 646, 380, 445 |
+| Lumen's worst commit, ms | 369, 847, 281 | 298, 103, 109 |
+| Worst commit of one row, to either table, ms | 206, 167, 129 | 231, 59, 55 |
+| Of ten statements, ms | 695, 715, 561 | 5,961, 5,388, 4,883 |
+| Of 3,000 rows, ms | 492, 649, 387 | 5,606, 5,179, 4,879 |
+| The conflicting commit, s | 15.0, 17.1, 9.7 | 5.4, 4.8, 4.4 |
+| Cores, all nodes | 20.5, 19.3, 19.5 | 15.2, 14.0, 14.0 |
+| Proportional memory, MB | 17,731, 17,753, 17,325 | 26,474, 26,586, 26,125 |
+
+By the medians, views are a quarter as stale at worst, and larger commits no longer wait for the statement. The statement itself takes three times as long, and so does a commit that conflicts with it. Two of the three runs miss 500 ms.
+
+### Faults
+
+These are one run each of `2487fb25` alone, by `freshet bench --scenario NAME --check-every 100`, which recomputed 26 answers.
+
+| | `three-failures` | `node-loss` |
+| --- | --- | --- |
+| The driver was late at p99, ms | 53, so void | 8.9 |
+| Recovery, s | 4.6 | 0 |
+| Worst freshness, s | 33.4, as every replica of a source lags 30 s | 0.81, and 2.97 for the killed gateway's subscribers |
+| Commit p99 and worst, s | 0.62, 21.7 | 0.91, 2.4 |
+| Commits of unknown outcome | 461 | 629 |
+
+In `three-failures` the `COPY` of a million rows took 21.8 s. The run did not prove that the zombie's own delta was refused: as it woke, the stores refused 2 stale deltas and granted 2 leases.
+In `node-loss` the worst second, with a p99 of 474 ms, followed the kill of the controllers' leader. At `270fa685`, no node but a gateway had cost more than 0.4 s.
+
+Lumen was not run on the Helm chart (`testing/kubernetes/run update lose resize --lumen 300`).
+
 ## The instruments
 
 **The old scenarios timed their own driver.** `bulk-update` drew a million rows under the traffic's lock after it had noted the start, and gave them back before it noted the end. It showed 10.7 and 10.5 s for a `COPY` and an `UPDATE`
