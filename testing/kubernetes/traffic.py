@@ -33,6 +33,12 @@ def connect(kubelet: Kubelet, release: str) -> psycopg.Connection:
         time.sleep(0.1)
 
 
+def totals_with_own_commits(connection: psycopg.Connection) -> tuple:
+    """Only in a block does a view wait for them."""
+    with connection.transaction():
+        return connection.execute("TABLE totals").fetchone()[:2]
+
+
 class Traffic:
     """Each commit adds two rows whose amounts cancel, and is sent again until it is acknowledged."""
 
@@ -43,7 +49,7 @@ class Traffic:
         with connect(kubelet, release) as connection:
             connection.execute(DEFINITIONS)
             self.write(connection)
-            connection.execute("TABLE totals")
+            assert totals_with_own_commits(connection) == (2, 0)
         self.seen = 0
         self.threads = [
             threading.Thread(target=self.repeat, args=[step], daemon=True) for step in (self.write, self.read)
@@ -60,8 +66,8 @@ class Traffic:
                         time.sleep(0.02)
                 except psycopg.OperationalError:
                     pass
-                except psycopg.Error as error:
-                    self.wrong.append(f"{error.sqlstate} {error}")
+                except Exception as error:
+                    self.wrong.append(repr(error))
 
     def write(self, connection: psycopg.Connection) -> None:
         first, amount, now = 2 * self.acknowledged, random.randrange(1000), time.time()
@@ -90,6 +96,6 @@ class Traffic:
             self.write(connection)
             rows = 2 * self.acknowledged
             assert connection.execute("SELECT count(*), max(id) + 1 FROM main.moves").fetchone() == (rows, rows)
-            assert connection.execute("TABLE totals").fetchone()[:2] == (rows, 0)
+            assert totals_with_own_commits(connection) == (rows, 0)
         assert not self.wrong, self.wrong[:5]
         return rows
