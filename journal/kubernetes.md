@@ -40,3 +40,12 @@ A real API server and controllers, with 250 lines in place of the kubelet. With 
 
 **Its first run found a bug of the launcher's.** The archive of shared classes had been made before the release was mounted at its path. The JVM accepts such an archive, but its classes then have no code source, and every node
 died when it was first asked for its build. Whoever moved an unpacked release would have met that. The archive's name now depends on its folder.
+
+## Beside a tenth of Lumen: a miss
+
+`testing/kubernetes/run --lumen 230` at `ab3b0fa5`, once, on 32 quiet cores, with three workers of 4 GiB and three gateways. No answer was wrong, and no acknowledged row was lost.
+The small client's view was at most 0.90 s old in the update, 0.24 s in the losses and 0.33 s in the resize. **But Lumen's worst view was 14.5 s behind**, about 40 s into the measurement, which was during the update, and a commit waited 2.7 s.
+The run is void, since the driver was 64 ms late. We have not traced the stall. Its length is about that of a fill, so the first guess is that a group lost its holder and its standby to two restarts in a row, and that
+the controller's word for *settled* is not enough for `/readyz`.
+
+The trial's client had a mistake of its own: it took a lone `SELECT` to wait for the session's commits, which only one in a block does. It had passed by luck.
