@@ -1,6 +1,6 @@
 # Checks of the promises
 
-The latest verdict on each of [the promises](../docs/promises.md).
+The latest verdict on each of [the promises](../testing/checker/PROMISES.md).
 
 They are checked from outside, by [the checker](../testing/checker/README.md) and [the bugs' scripts](../testing/bugs/README.md). Every node runs as
 its own process, nodes fail under load, and what each client sent and got back is recorded on one clock, and judged.

@@ -1,6 +1,6 @@
 """With every capture node paused during a copy, DDL on that table waits, and its writers would wait behind that.
 
-Promise: P70 of docs/promises.md.
+Promise: P70 of testing/checker/PROMISES.md.
 Steps: a table enters the publication, and all capture nodes are paused while it is copied. PostgreSQL then alters it.
 Expected: that returns at once. Got: it waits until the server ends the silent sessions, after 60 s.
 """

@@ -1,6 +1,6 @@
 """A cluster on several machines can be restored from its backup.
 
-Promise: docs/operations/backups.md, "Backups", and P60 and P61 of docs/promises.md.
+Promise: docs/operations/backups.md, "Backups", and P60 and P61 of testing/checker/PROMISES.md.
 Steps: init three machines (127.0.0.1 to .3), run an agent for each, commit a row, take a backup, and commit another. Restore its stores.
 Then stop the agents, restore it with --new-history and --machines, and run agents on the new file.
 Expected: every store voter begins again, and the view has both rows. The new cluster is on the three machines, and its view has the first.

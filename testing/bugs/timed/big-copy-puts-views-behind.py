@@ -1,6 +1,6 @@
 """Views stay within 2 s during a COPY of a million rows at full load.
 
-Promise: P39 of docs/promises.md.
+Promise: P39 of testing/checker/PROMISES.md.
 Steps: the scenario bulk-load. Only the time before both replicas are made to lag counts.
 Got, at 6086a119: 6.3 s.
 """

@@ -1,6 +1,6 @@
 """Other views stay within 2 s while a join explodes at full load.
 
-Promise: P39 of docs/promises.md.
+Promise: P39 of testing/checker/PROMISES.md.
 Got, at 6086a119: 2.5 s.
 """
 

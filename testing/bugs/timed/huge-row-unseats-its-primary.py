@@ -1,6 +1,6 @@
 """Updates of a row of 14 MB make a small source elect new primaries.
 
-Promise: P45 of docs/promises.md, and the size of a row in docs/reference/limits.md.
+Promise: P45 of testing/checker/PROMISES.md, and the size of a row in docs/reference/limits.md.
 Steps: on a plan of 4,000 MB, update one column of such a row 30 times.
 Expected: each succeeds, under one primary. Got, on a busy machine: 2 to 6 errors, and 11 to 23 elections.
 """

@@ -1,6 +1,6 @@
 """Rows that expire at one instant stall no view that reads the clock.
 
-Promise: P273 of docs/promises.md.
+Promise: P273 of testing/checker/PROMISES.md.
 Steps: 2 million offers expire at once, as they would at midnight, and a tenth as many 5 s earlier. A view lists the valid ones with their shops.
 Got, shortly before a2ed225e: on 6 cores, 3.3 s for that view, which left its group, and under 0.3 s for the others.
 """

@@ -1,6 +1,6 @@
 """Views stay within 2 s through a rolling restart at full load, and a gateway's own clients within 5 s.
 
-Promise: P40 and P42 of docs/promises.md.
+Promise: P40 and P42 of testing/checker/PROMISES.md.
 Got, at 6086a119: views 4.0 to 18.1 s behind, and clients that moved 4.8 to 24.9 s.
 """
 

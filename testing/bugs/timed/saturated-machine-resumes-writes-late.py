@@ -1,6 +1,6 @@
 """With all nodes and clients on 8 cores, writes resume within 1 s of a leader's loss, and status answers within 3 s.
 
-Promise: P41 of docs/promises.md.
+Promise: P41 of testing/checker/PROMISES.md.
 Steps: the checker, under its usual load, kills, pauses and cuts off a source's leader.
 Got, before 6086a119: a writer waited 1.04 s, and status took 3.8 s.
 """

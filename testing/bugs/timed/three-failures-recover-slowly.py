@@ -1,6 +1,6 @@
 """At full load, every view is fresh within 5 s of the end of three failures at once.
 
-Promise: P44 of docs/promises.md.
+Promise: P44 of testing/checker/PROMISES.md.
 Got, at 6086a119: 6.8 to 10.4 s.
 """
 

@@ -1,6 +1,6 @@
 """At full load, writes resume within 1 s of the loss of any one node.
 
-Promise: P41 of docs/promises.md.
+Promise: P41 of testing/checker/PROMISES.md.
 Steps: the scenario node-loss. No source may be silent for over 1 s, and no commit may wait so long before the gateway is killed.
 Commits that lose their connection wait 2 s in the driver, until it may look their outcome up (P28), so they have 3 s.
 Got, at 6086a119: 1.04 and 1.05 s, under the checker.
