@@ -209,6 +209,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 
 ## Earlier runs
 
+- [Figures up to release 0.4.0](figures-of-0.4.0.md)
 - [The benchmark at `2abe9e0` and before](earlier-figures.md)
 - [Runs of single features](runs-of-features.md)
 - [Runs of single parts](runs-of-parts.md)
