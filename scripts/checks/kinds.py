@@ -63,6 +63,7 @@ BY_CLASS = (
     ("e2e.simulation.RebalancingSimulationTest", MANY_SEEDS),
     ("e2e.simulation.SessionsSimulationTest", MANY_SEEDS),
     ("e2e.*SimulationTest", SIMULATION),
+    ("e2e.manual.LinksTest", MODULE),
     ("e2e.client.MemoryTest", LOADED_CLUSTER),
     ("e2e.client.PausedGatewayTest", LOADED_CLUSTER),
     ("e2e.commands.LumenTest", LOADED_CLUSTER),
