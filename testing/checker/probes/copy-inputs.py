@@ -1,7 +1,7 @@
 """P83: COPY stores what PostgreSQL stores, for random options and inputs that are cut into random messages.
 
 The inputs are PostgreSQL's own output, half of them with a few bytes changed. Those that may meet one of the differences
-that docs/guides/transactions.md lists are left out. COPY_SEED chooses other inputs.
+that docs/reference/transactions.md lists are left out. COPY_SEED chooses other inputs.
 """
 
 import os

@@ -60,7 +60,8 @@ class PostgresOwnerTest {
 
     private static List<String> stepsOfTheGuide() throws IOException {
         String guide = Files.readString(Program.ROOT.resolve("docs/guides/postgres.md"));
-        String section = guide.substring(guide.indexOf("## Hosted servers"), guide.indexOf("## Positions"));
+        String section =
+                guide.substring(guide.indexOf("## Hosted servers"), guide.indexOf("## Reading your own writes"));
         return Pattern.compile("```sql\n(.*?)```", Pattern.DOTALL)
                 .matcher(section)
                 .results()
