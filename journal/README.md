@@ -7,6 +7,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 
 - [The first version, and what changed since](first-version.md)
 - [What each release fixed](fixes-by-release.md)
+- [The shape of the manual](shape-of-the-manual.md)
 - [Checks of the promises](promise-checks.md)
 - [What the fixes since 0.4.0 cost](cost-of-correctness.md)
 - [Where the time goes](where-the-time-goes.md)
