@@ -22,28 +22,30 @@
     <module>base/consensus</module>
     <module>query/expr</module>
     <module>query/plan</module>
+    <module>query/catalog</module>
+    <module>query/migrate</module>
     <module>query/sql</module>
-    <module>query/catalogs</module>
+    <module>query/pgcatalog</module>
     <module>query/dataflow</module>
     <module>connect/source</module>
     <module>connect/api</module>
-    <module>connect/capture</module>
     <module>connect/postgres</module>
-    <module>connect/kafka</module>
     <module>connect/mysql</module>
-    <module>connect/sinks</module>
-    <module>views/controller</module>
-    <module>views/worker</module>
+    <module>connect/kafka</module>
     <module>views/store</module>
+    <module>views/controller</module>
+    <module>views/capture</module>
+    <module>views/worker</module>
     <module>views/mirror</module>
-    <module>serve/gateway</module>
-    <module>serve/cli</module>
-    <module>testing/sim</module>
-    <module>testing/testkit</module>
-    <module>testing/e2e</module>
-    <module>testing/checker</module>
     <module>bench/servers</module>
     <module>bench/driver</module>
+    <module>serve/sinks</module>
+    <module>serve/gateway</module>
+    <module>serve/cli</module>
+    <module>testing/testkit</module>
+    <module>testing/sim</module>
+    <module>testing/checker</module>
+    <module>testing/e2e</module>
   </modules>
 
   <properties>

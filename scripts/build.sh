@@ -52,7 +52,7 @@ need_kafka() {
 find_broker() {
   [[ -s $lib/broker-classpath ]] && return
   need_maven
-  mvn --batch-mode --quiet --file "$root/pom.xml" --projects connect/sinks --also-make \
+  mvn --batch-mode --quiet --file "$root/pom.xml" --projects serve/sinks --also-make \
     test-compile dependency:build-classpath -DexcludeGroupIds=io.freshet -Dmdep.outputFile=target/broker-classpath &&
-    cp "$root/connect/sinks/target/broker-classpath" "$lib"
+    cp "$root/serve/sinks/target/broker-classpath" "$lib"
 }

@@ -1,5 +1,5 @@
 -- Gives the names, numbers and types of what PostgreSQL 18 has built in, for a gateway's catalogs:
---   psql -XqAt -f scripts/postgres-objects.sql > query/catalogs/src/main/resources/io/freshet/catalogs/postgres-objects.tsv
+--   psql -XqAt -f scripts/postgres-objects.sql > query/pgcatalog/src/main/resources/io/freshet/pgcatalog/postgres-objects.tsv
 -- Each section has its name, a line of columns, and rows in COPY's text format.
 \echo # relations
 COPY (

@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>io.freshet</groupId>
-      <artifactId>freshet-plan</artifactId>
+      <artifactId>freshet-catalog</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

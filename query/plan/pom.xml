@@ -9,7 +9,7 @@
     <relativePath>../..</relativePath>
   </parent>
   <artifactId>freshet-plan</artifactId>
-  <description>The catalog and the plans that pass between nodes.</description>
+  <description>The plans that pass between nodes.</description>
 
   <dependencies>
     <dependency>

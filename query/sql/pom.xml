@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>io.freshet</groupId>
-      <artifactId>freshet-plan</artifactId>
+      <artifactId>freshet-migrate</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

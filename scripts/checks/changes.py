@@ -25,18 +25,19 @@ ABOUT = {
     "base/": ["e2e.simulation.ClusterSimulationTest", "e2e.simulation.MembershipSimulationTest"],
     "bench/": ["e2e.commands.LumenTest", "e2e.watch.DemoTest", "checker.*"],
     "connect/api/": ["e2e.postgres.*", "e2e.simulation.capture.*"],
-    "connect/capture/": ["e2e.postgres.*", "e2e.simulation.capture.*"],
     "connect/kafka/": ["e2e.kafka.*", "e2e.sinks.Kafka*"],
     "connect/mysql/": ["e2e.mysql.*"],
     "connect/postgres/": ["e2e.postgres.*"],
-    "connect/sinks/": ["e2e.sinks.*", "e2e.simulation.SinksSimulationTest"],
     "connect/source/": ["e2e.simulation.*"],
     "query/": ["e2e.differential.*"],
-    "query/catalogs/": ["e2e.client.*"],
+    "query/migrate/": ["controller.EarlierLogsTest", "sql.EarlierSwapsTest", "e2e.commands.*"],
+    "query/pgcatalog/": ["e2e.client.*"],
     "serve/cli/": ["e2e.commands.*"],
     "serve/gateway/": ["e2e.client.*", "e2e.simulation.SessionsSimulationTest"],
     "serve/gateway/src/main/resources/io/freshet/gateway/console/": ["e2e.watch.Console*"],
+    "serve/sinks/": ["e2e.sinks.*", "e2e.simulation.SinksSimulationTest"],
     "views/": ["e2e.simulation.*"],
+    "views/capture/": ["e2e.postgres.*", "e2e.simulation.capture.*"],
 }
 
 

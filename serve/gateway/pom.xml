@@ -29,7 +29,7 @@
     </dependency>
     <dependency>
       <groupId>io.freshet</groupId>
-      <artifactId>freshet-catalogs</artifactId>
+      <artifactId>freshet-pgcatalog</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

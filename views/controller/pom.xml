@@ -14,6 +14,11 @@
   <dependencies>
     <dependency>
       <groupId>io.freshet</groupId>
+      <artifactId>freshet-migrate</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.freshet</groupId>
       <artifactId>freshet-source</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -1,12 +1,12 @@
 package io.freshet.peers;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.core.Hashing;
 import io.freshet.core.KeyRange;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.dataflow.Dataflow;
 import io.freshet.dataflow.TableInput;
-import io.freshet.plan.Catalog;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

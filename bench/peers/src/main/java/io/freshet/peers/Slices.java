@@ -1,5 +1,6 @@
 package io.freshet.peers;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowReader;
 import io.freshet.core.storage.ScratchFile;
@@ -9,7 +10,6 @@ import io.freshet.dataflow.Limits;
 import io.freshet.dataflow.RangeDataflow;
 import io.freshet.dataflow.ViewDelta;
 import io.freshet.dataflow.state.Overflow;
-import io.freshet.plan.Catalog;
 import io.freshet.runtime.real.ChannelFile;
 import io.freshet.sql.Sql;
 import io.freshet.sql.ast.Parsed;

@@ -1,5 +1,7 @@
 package io.freshet.kafka;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.CaptureLog;
 import io.freshet.connect.api.Connector;
 import io.freshet.connect.api.Cursor;
@@ -12,8 +14,6 @@ import io.freshet.kafka.access.SourceAccess;
 import io.freshet.kafka.feed.Brokers;
 import io.freshet.kafka.feed.KafkaLink;
 import io.freshet.kafka.feed.Places;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
 import io.freshet.source.SourceProbe;

@@ -1,5 +1,8 @@
 package io.freshet.kafka;
 
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.ServerUrl;
+import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.Confidential;
 import io.freshet.connect.api.GivenOptions;
 import io.freshet.connect.api.SourceAdmin;
@@ -13,10 +16,7 @@ import io.freshet.kafka.decode.Registry;
 import io.freshet.kafka.decode.TableSpec;
 import io.freshet.kafka.feed.Brokers;
 import io.freshet.kafka.feed.Place;
-import io.freshet.plan.CatalogChange;
 import io.freshet.plan.Declaration;
-import io.freshet.plan.ServerUrl;
-import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
 import io.freshet.runtime.config.ClusterConfig;

@@ -1,5 +1,7 @@
 package io.freshet.mysql;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.CaptureLog;
 import io.freshet.connect.api.Connector;
 import io.freshet.connect.api.Cursor;
@@ -11,8 +13,6 @@ import io.freshet.mysql.feed.MysqlLink;
 import io.freshet.mysql.feed.PrimaryLine;
 import io.freshet.mysql.log.Place;
 import io.freshet.mysql.server.Gtids;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.source.SourceProbe;

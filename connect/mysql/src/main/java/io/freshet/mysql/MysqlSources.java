@@ -1,5 +1,9 @@
 package io.freshet.mysql;
 
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.ServerUrl;
+import io.freshet.catalog.SourceDef;
+import io.freshet.catalog.SourceOption;
 import io.freshet.connect.api.GivenOptions;
 import io.freshet.connect.api.SourceAdmin;
 import io.freshet.connect.api.UsedNames;
@@ -14,10 +18,6 @@ import io.freshet.mysql.server.Urls;
 import io.freshet.mysql.table.Describer;
 import io.freshet.mysql.table.Followed;
 import io.freshet.mysql.table.Tables;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.ServerUrl;
-import io.freshet.plan.SourceDef;
-import io.freshet.plan.SourceOption;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.config.ClusterConfig;
 import java.io.IOException;

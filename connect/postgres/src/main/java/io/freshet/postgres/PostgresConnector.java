@@ -1,9 +1,9 @@
 package io.freshet.postgres;
 
+import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.CaptureLog;
 import io.freshet.connect.api.Connector;
 import io.freshet.core.Versions;
-import io.freshet.plan.SourceDef;
 import io.freshet.postgres.feed.PostgresLink;
 import io.freshet.postgres.probe.FirstReadings;
 import io.freshet.postgres.probe.JdbcLine;

@@ -5,15 +5,15 @@ import static io.freshet.postgres.server.PostgresSourceOptions.PUBLICATION;
 import static io.freshet.postgres.server.PostgresSourceOptions.STANDBY;
 import static io.freshet.postgres.server.PostgresSourceOptions.UNLIMITED_SLOTS;
 
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.ServerUrl;
+import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.GivenOptions;
 import io.freshet.connect.api.SourceAdmin;
 import io.freshet.connect.api.UsedNames;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.ServerUrl;
-import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.feed.NameCheck;
 import io.freshet.postgres.feed.Schema;

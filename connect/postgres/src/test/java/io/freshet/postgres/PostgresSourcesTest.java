@@ -3,12 +3,12 @@ package io.freshet.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.ServerUrl;
+import io.freshet.catalog.SourceDef;
+import io.freshet.catalog.SourceOption;
 import io.freshet.connect.api.GivenOptions;
 import io.freshet.connect.api.SourceAdmin;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.ServerUrl;
-import io.freshet.plan.SourceDef;
-import io.freshet.plan.SourceOption;
 import io.freshet.postgres.server.LeaderMark;
 import io.freshet.postgres.server.PostgresSourceOptions;
 import io.freshet.postgres.server.Session;

@@ -1,7 +1,7 @@
 package io.freshet.source;
 
+import io.freshet.catalog.ExpiryRule;
 import io.freshet.core.codec.Since;
-import io.freshet.plan.ExpiryRule;
 import java.util.List;
 
 /**

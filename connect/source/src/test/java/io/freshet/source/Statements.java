@@ -1,12 +1,12 @@
 package io.freshet.source;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.value.ValueType;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Write;
 import io.freshet.sql.Sql;

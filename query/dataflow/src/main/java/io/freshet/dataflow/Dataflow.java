@@ -1,5 +1,6 @@
 package io.freshet.dataflow;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Check;
 import io.freshet.core.KeyRange;
 import io.freshet.dataflow.graph.Graph;
@@ -14,7 +15,6 @@ import io.freshet.dataflow.optimize.Program;
 import io.freshet.dataflow.optimize.ScanConditions;
 import io.freshet.dataflow.optimize.Technique;
 import io.freshet.plan.Plan;
-import io.freshet.plan.ViewDef;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;

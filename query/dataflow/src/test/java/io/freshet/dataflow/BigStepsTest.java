@@ -3,13 +3,13 @@ package io.freshet.dataflow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Hashing;
 import io.freshet.core.row.RowBatch;
 import io.freshet.dataflow.state.TestOverflow;
 import io.freshet.expr.Datum;
 import io.freshet.expr.value.ValueType;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import java.io.IOException;
 import java.io.InputStream;
 import java.sql.ResultSet;

@@ -2,11 +2,11 @@ package io.freshet.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.row.RowBatch;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.value.ValueType;
-import io.freshet.plan.ViewDef;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -1,11 +1,11 @@
 package io.freshet.dataflow;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.row.RowBatch;
 import io.freshet.expr.Datum;
 import io.freshet.expr.geometry.Point;
 import io.freshet.expr.value.ValueType;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.List;

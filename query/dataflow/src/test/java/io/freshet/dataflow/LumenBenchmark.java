@@ -1,10 +1,10 @@
 package io.freshet.dataflow;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.row.RowBatch;
 import io.freshet.dataflow.optimize.Hints;
 import io.freshet.dataflow.optimize.Technique;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -3,10 +3,10 @@ package io.freshet.dataflow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.bench.data.Workload;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.row.RowBatch;
 import io.freshet.expr.Datum;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import java.io.IOException;
 import java.io.StringReader;
 import java.sql.SQLException;

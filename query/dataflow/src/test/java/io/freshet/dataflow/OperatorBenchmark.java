@@ -1,10 +1,10 @@
 package io.freshet.dataflow;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.expr.value.Times;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;

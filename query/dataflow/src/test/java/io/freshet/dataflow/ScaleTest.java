@@ -3,6 +3,7 @@ package io.freshet.dataflow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -11,7 +12,6 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.expr.value.Times;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;

@@ -1,9 +1,9 @@
 package io.freshet.dataflow;
 
-import io.freshet.plan.Catalog;
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.ViewDef;
 import io.freshet.plan.Plan;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import io.freshet.sql.Sql;
 import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.bound.Bound;

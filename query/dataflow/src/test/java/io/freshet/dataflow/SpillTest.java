@@ -2,11 +2,11 @@ package io.freshet.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.dataflow.state.TestOverflow;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;

@@ -3,12 +3,12 @@ package io.freshet.dataflow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.dataflow.optimize.Hints;
 import io.freshet.dataflow.optimize.Technique;
 import io.freshet.dataflow.state.Overflow;
 import io.freshet.dataflow.state.TestOverflow;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import java.io.IOException;
 import java.io.InputStream;
 import java.sql.SQLException;

@@ -28,7 +28,7 @@ public final class ColumnUse {
         return used;
     }
 
-    static boolean reads(Plan plan, long table, int place) {
+    public static boolean reads(Plan plan, long table, int place) {
         return plan.reads(table)
                 && ofScans(plan).entrySet().stream()
                         .anyMatch(scan ->

@@ -1,7 +1,7 @@
 package io.freshet.sql;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.expr.SqlType;
-import io.freshet.plan.Catalog;
 import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.ast.Template;
 import io.freshet.sql.ast.TypeName;

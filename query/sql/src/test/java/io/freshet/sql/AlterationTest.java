@@ -2,8 +2,8 @@ package io.freshet.sql;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.SystemObjects;

@@ -2,10 +2,10 @@ package io.freshet.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.CatalogChange;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.codec.Codec;
-import io.freshet.plan.CatalogChange;
 import io.freshet.sql.ast.Command;
 import io.freshet.sql.bound.Bound;
 import java.util.ArrayList;

@@ -2,8 +2,8 @@ package io.freshet.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.expr.SqlType;
-import io.freshet.plan.Catalog;
 import io.freshet.sql.bound.Effect;
 import io.freshet.sql.bound.SystemObjects;
 import java.util.List;

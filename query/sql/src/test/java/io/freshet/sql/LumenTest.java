@@ -2,8 +2,8 @@ package io.freshet.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.core.codec.Codec;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.Plan;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,8 +1,8 @@
 package io.freshet.sql;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.core.SqlException;
 import io.freshet.expr.SqlType;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.Plan;
 import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.bound.Bound;

@@ -1,10 +1,6 @@
 package io.freshet.gateway;
 
 import io.freshet.connect.api.Connectors;
-import io.freshet.connect.sinks.SinkAdmin;
-import io.freshet.connect.sinks.SinkEnv;
-import io.freshet.connect.sinks.SinkHost;
-import io.freshet.connect.sinks.Targets;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.gateway.activity.SessionDirectory;
 import io.freshet.gateway.auth.Tokens;
@@ -36,6 +32,10 @@ import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.real.NettyEnv;
+import io.freshet.sinks.run.SinkAdmin;
+import io.freshet.sinks.run.SinkEnv;
+import io.freshet.sinks.run.SinkHost;
+import io.freshet.sinks.run.Targets;
 import io.freshet.source.SourceWitnesses;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,6 +1,7 @@
 package io.freshet.e2e;
 
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -13,6 +14,10 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.dependencies.SliceRule;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.NullMarked;
 import org.junit.jupiter.api.Test;
 
@@ -22,10 +27,15 @@ class ArchitectureTest {
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("io.freshet");
 
+    private static final List<String> GROUPS =
+            List.of("base", "query", "connect", "views", "bench", "serve", "testing");
+
     private static final String[] SIMULATED = {
         "io.freshet.consensus..",
         "io.freshet.source..",
         "io.freshet.connect..",
+        "io.freshet.capture..",
+        "io.freshet.sinks.run..",
         "io.freshet.store..",
         "io.freshet.controller..",
         "io.freshet.worker..",
@@ -59,7 +69,11 @@ class ArchitectureTest {
                 .should()
                 .onlyHaveDependentClassesThat()
                 .resideInAnyPackage(
-                        "io.freshet.source..", "io.freshet.connect..", "io.freshet.mysql..", "io.freshet.postgres..")
+                        "io.freshet.source..",
+                        "io.freshet.connect..",
+                        "io.freshet.capture..",
+                        "io.freshet.mysql..",
+                        "io.freshet.postgres..")
                 .check(PRODUCT);
     }
 
@@ -67,7 +81,7 @@ class ArchitectureTest {
     void captureKnowsNoUpstreamAndAConnectorOnlyItsInterface() {
         noClasses()
                 .that()
-                .resideInAPackage("io.freshet.connect..")
+                .resideInAnyPackage("io.freshet.connect..", "io.freshet.capture..", "io.freshet.sinks.run..")
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage("io.freshet.postgres..", "io.freshet.mysql..", "org.postgresql..", "java.sql..")
@@ -77,7 +91,7 @@ class ArchitectureTest {
                 .resideInAnyPackage("io.freshet.connect.api..", "io.freshet.postgres..", "io.freshet.mysql..")
                 .should()
                 .dependOnClassesThat()
-                .resideInAnyPackage("io.freshet.connect.capture..", "io.freshet.controller..", "io.freshet.sql..")
+                .resideInAnyPackage("io.freshet.capture..", "io.freshet.controller..", "io.freshet.sql..")
                 .check(PRODUCT);
     }
 
@@ -93,6 +107,47 @@ class ArchitectureTest {
             }
         }
         rule.check(PRODUCT);
+    }
+
+    @Test
+    void aModuleDependsOnlyOnThoseListedBeforeIt() throws IOException {
+        List<String> modules = matches("<module>(.*)</module>", Files.readString(Program.ROOT.resolve("pom.xml")));
+        List<String> before = new ArrayList<>();
+        for (String module : modules) {
+            String pom = Files.readString(Program.ROOT.resolve(module).resolve("pom.xml"));
+            List<String> named = matches(
+                    "<artifactId>(freshet-.*)</artifactId>(?!\\s*<version>.*\\s*(<type>.*\\s*)?<scope>test)", pom);
+            assertThat(named.stream().skip(1)).as(module).isSubsetOf(before);
+            before.add(named.getFirst());
+        }
+        assertThat(modules.stream().map(module -> module.substring(0, module.indexOf('/'))))
+                .isSortedAccordingTo(Comparator.comparing(GROUPS::indexOf));
+        assertThat(matches("\\| `(\\w+/\\w+)` \\|", Files.readString(Program.ROOT.resolve("docs/architecture.md"))))
+                .startsWith(modules.stream()
+                        .filter(module -> !module.startsWith("testing/"))
+                        .toArray(String[]::new));
+    }
+
+    private static List<String> matches(String pattern, String text) {
+        return Pattern.compile(pattern)
+                .matcher(text)
+                .results()
+                .map(match -> match.group(1))
+                .toList();
+    }
+
+    @Test
+    void oldCatalogsAreConvertedOnlyWhereTheyComeIn() {
+        classes()
+                .that()
+                .resideInAPackage("io.freshet.migrate")
+                .should()
+                .onlyHaveDependentClassesThat(
+                        resideInAPackage("io.freshet.migrate")
+                                .or(
+                                        nameMatching(
+                                                ".*\\.(ControllerState|EarlierCommands|Leadership|Replanner|BackupFolder|NewHistory)(\\$.*)?")))
+                .check(PRODUCT);
     }
 
     @Test

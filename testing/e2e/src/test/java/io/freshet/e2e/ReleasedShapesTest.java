@@ -42,10 +42,10 @@ class ReleasedShapesTest {
             "consensus.storage.Ledger$Ballot", "consensus.storage.RaftLog$Ballot",
             "consensus.storage.Ledger$Stored", "consensus.storage.RaftLog$Stored",
             "postgres.feed.Ledger", "postgres.feed.TableMapping",
-            "cli.backup.BackupFolder$Manifest", "cli.backup.BackupFolder$EarlierManifest",
-            "postgres.log.CapturedTables$Preface", "connect.capture.log.CapturedTables$Preface",
+            "cli.backup.BackupFolder$Manifest", "migrate.EarlierManifest",
+            "postgres.log.CapturedTables$Preface", "capture.log.CapturedTables$Preface",
             "source.SourceReader$TableRows", "cli.backup.SavedRows",
-            "postgres.log.Command", "connect.capture.log.Command");
+            "postgres.log.Command", "capture.log.Command");
 
     private final Map<String, List<String>> released = new HashMap<>();
     private final Map<String, List<String>> present = new HashMap<>();

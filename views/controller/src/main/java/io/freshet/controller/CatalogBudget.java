@@ -1,13 +1,13 @@
 package io.freshet.controller;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.CatalogEntry;
+import io.freshet.catalog.Premise;
 import io.freshet.core.Heap;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.codec.Codec;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.CatalogEntry;
-import io.freshet.plan.Premise;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;

@@ -1,5 +1,9 @@
 package io.freshet.controller;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.CatalogDelta;
+import io.freshet.catalog.Restoration;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.consensus.write.Stamp;
 import io.freshet.controller.ControllerState.Command;
@@ -9,10 +13,6 @@ import io.freshet.core.Frontier;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.CatalogDelta;
-import io.freshet.plan.Restoration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -1,5 +1,9 @@
 package io.freshet.controller;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.Replacements;
+import io.freshet.catalog.ViewDef;
 import io.freshet.consensus.write.Fate;
 import io.freshet.consensus.write.Fates;
 import io.freshet.consensus.write.ReceiptBook;
@@ -8,10 +12,6 @@ import io.freshet.consensus.write.TransactionId;
 import io.freshet.controller.protocol.CatalogWrites;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.Replacements;
-import io.freshet.plan.ViewDef;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,11 @@
 package io.freshet.controller;
 
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.LostRights;
-import io.freshet.plan.Premise;
-import io.freshet.plan.access.RoleChange;
-import io.freshet.plan.access.RoleDef;
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.LostRights;
+import io.freshet.catalog.Premise;
+import io.freshet.catalog.access.RoleChange;
+import io.freshet.catalog.access.RoleDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.Link;

@@ -1,5 +1,6 @@
 package io.freshet.controller;
 
+import io.freshet.catalog.SourceDef;
 import io.freshet.consensus.Checkpoint;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.consensus.Restore;
@@ -15,7 +16,6 @@ import io.freshet.controller.protocol.Watch;
 import io.freshet.controller.protocol.Work;
 import io.freshet.core.Check;
 import io.freshet.core.Moment;
-import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;

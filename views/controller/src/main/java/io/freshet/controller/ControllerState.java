@@ -1,5 +1,10 @@
 package io.freshet.controller;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.CatalogDelta;
+import io.freshet.catalog.CatalogEntry;
+import io.freshet.catalog.Property;
 import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.Checkpoint;
 import io.freshet.consensus.Restore;
@@ -17,14 +22,9 @@ import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.core.codec.Codec;
 import io.freshet.core.codec.Tag;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.CatalogDelta;
-import io.freshet.plan.CatalogEntry;
-import io.freshet.plan.EarlierCatalog;
-import io.freshet.plan.Property;
+import io.freshet.migrate.EarlierCatalog;
+import io.freshet.migrate.Release;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.earlier.Release;
 import io.freshet.runtime.config.Membership;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,5 +1,6 @@
 package io.freshet.controller;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.controller.placement.Group;
 import io.freshet.controller.placement.Preparations;
 import io.freshet.controller.placement.RangeReport;
@@ -12,7 +13,6 @@ import io.freshet.controller.placement.Workers;
 import io.freshet.controller.protocol.PackedViews;
 import io.freshet.controller.protocol.Work;
 import io.freshet.core.ClusterVersion;
-import io.freshet.plan.Catalog;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.net.Link;

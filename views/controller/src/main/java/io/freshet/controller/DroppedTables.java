@@ -1,7 +1,7 @@
 package io.freshet.controller;
 
+import io.freshet.catalog.CatalogChange;
 import io.freshet.controller.ControllerState.Command;
-import io.freshet.plan.CatalogChange;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;

@@ -1,15 +1,15 @@
 package io.freshet.controller;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.CatalogDelta;
+import io.freshet.catalog.Premise;
 import io.freshet.consensus.write.Stamp;
 import io.freshet.controller.ControllerState.Command;
 import io.freshet.controller.protocol.CatalogWrites;
 import io.freshet.core.SqlException;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.CatalogDelta;
-import io.freshet.plan.Premise;
-import io.freshet.plan.earlier.EarlierEdit;
-import io.freshet.plan.earlier.Release;
+import io.freshet.migrate.EarlierEdit;
+import io.freshet.migrate.Release;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongPredicate;

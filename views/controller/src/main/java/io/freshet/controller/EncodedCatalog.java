@@ -1,7 +1,7 @@
 package io.freshet.controller;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.controller.protocol.CatalogPieces;
-import io.freshet.plan.Catalog;
 import java.util.ArrayList;
 import java.util.List;
 

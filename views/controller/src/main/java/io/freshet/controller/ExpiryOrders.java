@@ -1,9 +1,9 @@
 package io.freshet.controller;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.ExpiryRule;
 import io.freshet.controller.moments.MomentClock;
 import io.freshet.core.Check;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.ExpiryRule;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.source.ExpiryOrder;

@@ -1,5 +1,9 @@
 package io.freshet.controller;
 
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.Property;
+import io.freshet.catalog.SourceDef;
+import io.freshet.catalog.ViewDef;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.consensus.client.WriterLink;
 import io.freshet.controller.ControllerState.Command;
@@ -25,11 +29,7 @@ import io.freshet.controller.protocol.ControllerCalls.Reply;
 import io.freshet.core.Check;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.EarlierSwaps;
-import io.freshet.plan.Property;
-import io.freshet.plan.SourceDef;
-import io.freshet.plan.ViewDef;
+import io.freshet.migrate.EarlierSwaps;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.runtime.config.ClusterSetting;

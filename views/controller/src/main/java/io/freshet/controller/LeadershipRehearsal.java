@@ -1,5 +1,6 @@
 package io.freshet.controller;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.controller.moments.MomentLog;
 import io.freshet.controller.placement.Group;
 import io.freshet.controller.placement.Placement;
@@ -9,7 +10,6 @@ import io.freshet.controller.placement.Succession;
 import io.freshet.controller.placement.Workers;
 import io.freshet.controller.protocol.CatalogPieces;
 import io.freshet.controller.protocol.Watch;
-import io.freshet.plan.Catalog;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterConfig;
 import java.time.Duration;

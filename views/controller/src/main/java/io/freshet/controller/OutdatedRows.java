@@ -1,8 +1,8 @@
 package io.freshet.controller;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
-import io.freshet.plan.ViewDef;
 import io.freshet.store.ViewStatus;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package io.freshet.controller;
 
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.CatalogEntry;
-import io.freshet.plan.Property;
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.CatalogEntry;
+import io.freshet.catalog.Property;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.store.StoreAdmin;

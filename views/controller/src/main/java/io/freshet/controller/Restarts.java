@@ -1,10 +1,10 @@
 package io.freshet.controller;
 
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.Property;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.Property;
 import java.util.List;
 import java.util.random.RandomGenerator;
 

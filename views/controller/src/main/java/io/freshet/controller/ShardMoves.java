@@ -1,7 +1,7 @@
 package io.freshet.controller;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.controller.placement.Group;
-import io.freshet.plan.Catalog;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;

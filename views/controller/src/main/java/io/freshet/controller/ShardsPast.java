@@ -1,10 +1,10 @@
 package io.freshet.controller;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.consensus.Bookmark;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.Tombstones;
-import io.freshet.plan.ViewDef;
 import io.freshet.store.StoreAdmin;
 import java.util.List;
 import java.util.Map;

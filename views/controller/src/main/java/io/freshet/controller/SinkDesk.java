@@ -1,8 +1,8 @@
 package io.freshet.controller;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.SinkDef;
 import io.freshet.controller.protocol.SinkStatus;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.SinkDef;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,15 +1,15 @@
 package io.freshet.controller;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.KeptView;
+import io.freshet.catalog.Replacements;
+import io.freshet.catalog.ViewDef;
 import io.freshet.controller.ControllerState.Command;
 import io.freshet.controller.placement.Group;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.KeptView;
-import io.freshet.plan.Replacements;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.store.StoreInspector;

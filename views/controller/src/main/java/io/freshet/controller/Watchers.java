@@ -1,13 +1,13 @@
 package io.freshet.controller;
 
+import io.freshet.catalog.CatalogDelta;
+import io.freshet.catalog.ViewDef;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.controller.moments.MomentClock;
 import io.freshet.controller.moments.MomentFinder;
 import io.freshet.controller.placement.Group;
 import io.freshet.controller.placement.RunHealth;
 import io.freshet.controller.protocol.Watch;
-import io.freshet.plan.CatalogDelta;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.runtime.net.Link;

@@ -1,10 +1,10 @@
 package io.freshet.controller;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.ViewDef;
 import io.freshet.consensus.Bookmark;
 import io.freshet.core.Frontier;
 import io.freshet.core.Tombstones;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.ViewDef;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;

@@ -4,12 +4,12 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
 import io.freshet.consensus.Checkpoint;
 import io.freshet.consensus.Restore;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.controller.protocol.Watch;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.Link;
 import io.freshet.sim.SimClusters;

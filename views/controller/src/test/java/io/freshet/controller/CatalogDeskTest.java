@@ -2,14 +2,14 @@ package io.freshet.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.Premise;
+import io.freshet.catalog.QualifiedName;
 import io.freshet.consensus.write.Stamp;
 import io.freshet.controller.protocol.CatalogWrites;
 import io.freshet.core.SqlState;
 import io.freshet.expr.SqlType;
-import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.Premise;
-import io.freshet.plan.QualifiedName;
 import io.freshet.plan.TableDef;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.freshet.controller;
 
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.ViewDef;
 import io.freshet.expr.SqlType;
-import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.Plan;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import java.util.List;
 
 /** Tables and views for tests that need no plan of their own. Views read table 1. */

@@ -2,6 +2,8 @@ package io.freshet.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.ViewDef;
 import io.freshet.consensus.write.Fate;
 import io.freshet.consensus.write.Stamp;
 import io.freshet.consensus.write.TransactionId;
@@ -11,8 +13,6 @@ import io.freshet.controller.protocol.CatalogWrites;
 import io.freshet.controller.protocol.ControllerCalls;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.ViewDef;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

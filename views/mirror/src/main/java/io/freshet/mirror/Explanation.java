@@ -1,5 +1,6 @@
 package io.freshet.mirror;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
@@ -8,7 +9,6 @@ import io.freshet.mirror.contents.Filter;
 import io.freshet.mirror.contents.ViewContents;
 import io.freshet.mirror.follow.FollowedView;
 import io.freshet.mirror.follow.Request;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.read.Wanted;
 import java.util.concurrent.CompletableFuture;
 

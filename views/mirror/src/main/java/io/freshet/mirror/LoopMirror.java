@@ -1,5 +1,7 @@
 package io.freshet.mirror;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Check;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
@@ -14,8 +16,6 @@ import io.freshet.mirror.delivery.Subscriber;
 import io.freshet.mirror.follow.MirrorLoops;
 import io.freshet.mirror.follow.ShardFeeds;
 import io.freshet.mirror.follow.WarmUp;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.ViewDef;
 import io.freshet.plan.read.Wanted;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterSetting;

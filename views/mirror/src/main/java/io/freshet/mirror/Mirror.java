@@ -1,13 +1,13 @@
 package io.freshet.mirror;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
 import io.freshet.mirror.contents.ViewContents;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.ViewDef;
 import io.freshet.plan.read.Access;
 import io.freshet.plan.read.Wanted;
 import io.freshet.runtime.Env;

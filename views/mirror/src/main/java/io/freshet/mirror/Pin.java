@@ -1,7 +1,7 @@
 package io.freshet.mirror;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.expr.Expr;
-import io.freshet.plan.ViewDef;
 import io.freshet.plan.read.Wanted;
 import java.util.concurrent.CompletableFuture;
 

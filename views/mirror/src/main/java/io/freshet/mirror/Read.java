@@ -1,5 +1,7 @@
 package io.freshet.mirror;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
@@ -12,8 +14,6 @@ import io.freshet.mirror.contents.LazyRows;
 import io.freshet.mirror.follow.FollowedView;
 import io.freshet.mirror.follow.Past;
 import io.freshet.mirror.follow.Request;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.ViewDef;
 import io.freshet.plan.read.Wanted;
 import io.freshet.runtime.Env;
 import java.util.List;

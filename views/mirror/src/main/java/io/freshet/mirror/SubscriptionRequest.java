@@ -1,8 +1,8 @@
 package io.freshet.mirror;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Frontier;
 import io.freshet.expr.Expr;
-import io.freshet.plan.ViewDef;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

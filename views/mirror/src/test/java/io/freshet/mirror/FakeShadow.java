@@ -1,5 +1,6 @@
 package io.freshet.mirror;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
@@ -8,7 +9,6 @@ import io.freshet.core.row.RowBuilder;
 import io.freshet.mirror.Oracle.Kind;
 import io.freshet.mirror.Oracle.Row;
 import io.freshet.mirror.Oracle.Where;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;

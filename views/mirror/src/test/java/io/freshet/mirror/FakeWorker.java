@@ -1,5 +1,6 @@
 package io.freshet.mirror;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
@@ -7,7 +8,6 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.mirror.Oracle.Row;
 import io.freshet.mirror.Oracle.Where;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;

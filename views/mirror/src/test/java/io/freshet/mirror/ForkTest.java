@@ -2,10 +2,10 @@ package io.freshet.mirror;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Moment;
 import io.freshet.mirror.Oracle.Kind;
 import io.freshet.mirror.Oracle.Where;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.store.ViewRef;
 import io.freshet.store.publish.ForkStatus.Phase;

@@ -2,11 +2,11 @@ package io.freshet.mirror;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Frontier;
 import io.freshet.mirror.Oracle.Kind;
 import io.freshet.mirror.Oracle.Where;
 import io.freshet.mirror.follow.Owners;
-import io.freshet.plan.ViewDef;
 import io.freshet.plan.read.AccessPath;
 import io.freshet.plan.read.Wanted;
 import io.freshet.store.ViewRef;

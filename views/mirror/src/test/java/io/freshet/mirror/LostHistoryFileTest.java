@@ -2,10 +2,10 @@ package io.freshet.mirror;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Moment;
 import io.freshet.mirror.Oracle.Kind;
 import io.freshet.mirror.Oracle.Where;
-import io.freshet.plan.ViewDef;
 import io.freshet.sim.SimNode;
 import java.time.Duration;
 import java.util.List;

@@ -2,13 +2,13 @@ package io.freshet.mirror;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.mirror.Oracle.Kind;
 import io.freshet.mirror.Oracle.Where;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Node;
 import io.freshet.sim.FaultInjector;
 import io.freshet.sim.SimNode;

@@ -2,6 +2,7 @@ package io.freshet.mirror;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.expr.Comparison;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
@@ -9,7 +10,6 @@ import io.freshet.expr.SqlType;
 import io.freshet.mirror.Oracle.Kind;
 import io.freshet.mirror.Oracle.Where;
 import io.freshet.mirror.SubscriptionRequest.Steps;
-import io.freshet.plan.ViewDef;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

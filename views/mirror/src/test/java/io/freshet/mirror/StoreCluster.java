@@ -1,12 +1,12 @@
 package io.freshet.mirror;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.mirror.Oracle.Where;
 import io.freshet.mirror.forward.ForwardingMirror;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.ForwardingEnv;
 import io.freshet.runtime.Node;

@@ -2,9 +2,9 @@ package io.freshet.mirror;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.mirror.Oracle.Kind;
 import io.freshet.mirror.Oracle.Where;
-import io.freshet.plan.ViewDef;
 import io.freshet.sim.SimNode;
 import java.time.Duration;
 import java.util.List;

@@ -2,12 +2,12 @@ package io.freshet.mirror;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlState;
 import io.freshet.mirror.Oracle.Kind;
 import io.freshet.mirror.Oracle.Where;
-import io.freshet.plan.ViewDef;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.freshet.store;
 
-import io.freshet.plan.ViewDef;
+import io.freshet.catalog.ViewDef;
 import io.freshet.runtime.config.ShardMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package io.freshet.worker;
 
-import io.freshet.plan.ViewDef;
+import io.freshet.catalog.ViewDef;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;

@@ -1,11 +1,11 @@
 package io.freshet.worker;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.controller.load.ViewShares;
 import io.freshet.dataflow.Dataflow;
 import io.freshet.dataflow.Profiler;
 import io.freshet.dataflow.Usage;
 import io.freshet.plan.OperatorProfile;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import java.util.Arrays;
 import java.util.HashMap;

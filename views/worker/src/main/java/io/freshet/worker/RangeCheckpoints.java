@@ -1,5 +1,6 @@
 package io.freshet.worker;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.controller.placement.Run;
 import io.freshet.controller.placement.SavedRange;
 import io.freshet.controller.protocol.PackedViews;
@@ -10,7 +11,6 @@ import io.freshet.core.SqlException;
 import io.freshet.core.codec.Codec;
 import io.freshet.dataflow.RangeDataflow;
 import io.freshet.plan.Plan;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Pool;
 import io.freshet.runtime.disk.DiskException;

@@ -1,11 +1,11 @@
 package io.freshet.worker;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.load.ViewShares;
 import io.freshet.controller.placement.Run;
 import io.freshet.core.KeyRange;
 import io.freshet.dataflow.Dataflow;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.admin.Readings;
 import io.micrometer.core.instrument.Counter;

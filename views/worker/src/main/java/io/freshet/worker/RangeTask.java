@@ -1,5 +1,6 @@
 package io.freshet.worker;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.placement.RangeReport;
 import io.freshet.controller.placement.RangeReport.Phase;
@@ -14,7 +15,6 @@ import io.freshet.dataflow.Dataflow;
 import io.freshet.dataflow.TableInput;
 import io.freshet.dataflow.optimize.Hints;
 import io.freshet.plan.OperatorProfile;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.source.SourceChanges;
 import io.freshet.worker.checkpoint.Borrower;

@@ -1,9 +1,9 @@
 package io.freshet.flink.nexmark;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.ViewDef;
 import io.freshet.dataflow.Dataflow;
 import io.freshet.expr.SqlType;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.ViewDef;
 import io.freshet.sql.Sql;
 import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.bound.Bound;

@@ -1,6 +1,6 @@
 package io.freshet.connect.api;
 
-import io.freshet.plan.Catalog;
+import io.freshet.catalog.Catalog;
 
 /**
  * One try at following one server: capture's commands. They are given on the loop and never block. Any of them may be answered

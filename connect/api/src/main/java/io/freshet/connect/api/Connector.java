@@ -1,9 +1,9 @@
 package io.freshet.connect.api;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.SourceDef;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
 import io.freshet.source.SourceProbe;
 import java.util.Optional;

@@ -1,10 +1,10 @@
 package io.freshet.connect.api;
 
+import io.freshet.catalog.SourceDef;
 import io.freshet.core.Check;
 import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.plan.SourceDef;
 import java.util.Map;
 import java.util.TreeMap;
 

@@ -1,8 +1,8 @@
 package io.freshet.connect.api;
 
+import io.freshet.catalog.SourceOption;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.plan.SourceOption;
 import java.util.List;
 
 /** The options of a statement, as its user wrote them. They may hold passwords, so no error quotes a value. */

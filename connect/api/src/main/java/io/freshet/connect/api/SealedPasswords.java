@@ -2,9 +2,9 @@ package io.freshet.connect.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.freshet.plan.ServerUrl;
-import io.freshet.plan.SourceDef;
-import io.freshet.plan.SourceOption;
+import io.freshet.catalog.ServerUrl;
+import io.freshet.catalog.SourceDef;
+import io.freshet.catalog.SourceOption;
 import io.freshet.runtime.config.ClusterConfig;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;

@@ -1,10 +1,10 @@
 package io.freshet.connect.api;
 
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.ServerUrl;
+import io.freshet.catalog.SourceDef;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.ServerUrl;
-import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import java.util.List;
 import java.util.Optional;

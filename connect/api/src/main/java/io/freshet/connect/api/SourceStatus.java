@@ -1,9 +1,9 @@
 package io.freshet.connect.api;
 
+import io.freshet.catalog.ServerUrl;
 import io.freshet.core.ClusterVersion;
 import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
-import io.freshet.plan.ServerUrl;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;

@@ -1,18 +1,18 @@
 package io.freshet.connect.api;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.FollowedTables;
+import io.freshet.catalog.InlinedDef;
+import io.freshet.catalog.Reference;
+import io.freshet.catalog.SourceDef;
+import io.freshet.catalog.ViewDef;
+import io.freshet.catalog.access.RoleChange;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeDetail.Enumeration;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.FollowedTables;
-import io.freshet.plan.InlinedDef;
-import io.freshet.plan.Reference;
-import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
-import io.freshet.plan.access.RoleChange;
 import java.util.List;
 import java.util.stream.Stream;
 

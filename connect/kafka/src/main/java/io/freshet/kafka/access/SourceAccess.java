@@ -1,9 +1,9 @@
 package io.freshet.kafka.access;
 
+import io.freshet.catalog.SourceDef;
+import io.freshet.catalog.SourceOption;
 import io.freshet.connect.api.GivenOptions;
 import io.freshet.connect.api.SealedPasswords;
-import io.freshet.plan.SourceDef;
-import io.freshet.plan.SourceOption;
 import io.freshet.runtime.config.ClusterConfig;
 import java.util.HashMap;
 import java.util.List;

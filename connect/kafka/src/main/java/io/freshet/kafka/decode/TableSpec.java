@@ -2,6 +2,7 @@ package io.freshet.kafka.decode;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshet.catalog.Property;
 import io.freshet.core.Check;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -10,7 +11,6 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.Declaration;
-import io.freshet.plan.Property;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
 import java.time.temporal.ChronoUnit;

@@ -2,6 +2,7 @@ package io.freshet.kafka.feed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.connect.api.Chunk;
 import io.freshet.connect.api.Connection;
 import io.freshet.connect.api.HistoryId;
@@ -14,7 +15,6 @@ import io.freshet.connect.api.Standing;
 import io.freshet.core.Check;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.kafka.access.SourceAccess;
-import io.freshet.plan.Catalog;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;

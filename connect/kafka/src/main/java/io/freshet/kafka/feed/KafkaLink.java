@@ -1,5 +1,8 @@
 package io.freshet.kafka.feed;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.ServerUrl;
+import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.Connection;
 import io.freshet.connect.api.Connector;
 import io.freshet.connect.api.Description;
@@ -11,9 +14,6 @@ import io.freshet.connect.api.SourceStatus;
 import io.freshet.connect.api.Stall;
 import io.freshet.connect.api.Standing;
 import io.freshet.kafka.access.SourceAccess;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.ServerUrl;
-import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
 import java.util.List;
 import java.util.Map;

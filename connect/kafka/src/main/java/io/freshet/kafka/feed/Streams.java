@@ -1,12 +1,12 @@
 package io.freshet.kafka.feed;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.connect.api.Origin;
 import io.freshet.connect.api.Stall;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.kafka.decode.RecordDecoder;
 import io.freshet.kafka.decode.Registry;
 import io.freshet.kafka.decode.TableSpec;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.TableDef;
 import java.security.SecureRandom;
 import java.util.HashMap;

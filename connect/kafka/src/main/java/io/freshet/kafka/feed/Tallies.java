@@ -1,6 +1,6 @@
 package io.freshet.kafka.feed;
 
-import io.freshet.plan.SourceDef;
+import io.freshet.catalog.SourceDef;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;

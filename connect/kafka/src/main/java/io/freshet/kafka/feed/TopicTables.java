@@ -1,5 +1,8 @@
 package io.freshet.kafka.feed;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.Property;
+import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.Description;
 import io.freshet.connect.api.Origin;
 import io.freshet.connect.api.Part;
@@ -7,10 +10,7 @@ import io.freshet.connect.api.StampedEdits;
 import io.freshet.core.Check;
 import io.freshet.core.codec.Codec;
 import io.freshet.core.codec.Since;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.Declaration;
-import io.freshet.plan.Property;
-import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
 import java.util.HashMap;

@@ -1,11 +1,11 @@
 package io.freshet.mysql.feed;
 
+import io.freshet.catalog.ServerUrl;
 import io.freshet.connect.api.Confidential;
 import io.freshet.mysql.server.Session;
 import io.freshet.mysql.server.Sessions;
 import io.freshet.mysql.server.Settings;
 import io.freshet.mysql.server.Sighting;
-import io.freshet.plan.ServerUrl;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;

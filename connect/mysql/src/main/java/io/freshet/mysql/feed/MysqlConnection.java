@@ -2,6 +2,8 @@ package io.freshet.mysql.feed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.Chunk;
 import io.freshet.connect.api.Confidential;
 import io.freshet.connect.api.Connection;
@@ -23,8 +25,6 @@ import io.freshet.mysql.server.Sessions;
 import io.freshet.mysql.table.Describer;
 import io.freshet.mysql.table.Followed;
 import io.freshet.mysql.table.Tables;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.SourceDef;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package io.freshet.mysql.feed;
 
+import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.Connection;
 import io.freshet.connect.api.Connector;
 import io.freshet.connect.api.Description;
@@ -14,7 +15,6 @@ import io.freshet.mysql.log.Place;
 import io.freshet.mysql.server.Sessions;
 import io.freshet.mysql.server.Sighting;
 import io.freshet.mysql.table.Tables;
-import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
 import io.micrometer.core.instrument.Gauge;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package io.freshet.mysql.feed;
 
+import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.CaptureLog;
 import io.freshet.connect.api.HistoryId;
 import io.freshet.connect.api.SourceStatus;
@@ -7,7 +8,6 @@ import io.freshet.connect.api.TwoReadings;
 import io.freshet.mysql.server.Gtids;
 import io.freshet.mysql.server.Session;
 import io.freshet.mysql.server.Sessions;
-import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import java.io.IOException;

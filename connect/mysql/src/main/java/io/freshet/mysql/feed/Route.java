@@ -1,5 +1,7 @@
 package io.freshet.mysql.feed;
 
+import io.freshet.catalog.ServerUrl;
+import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.Stall;
 import io.freshet.mysql.log.Binlog;
 import io.freshet.mysql.log.Place;
@@ -8,8 +10,6 @@ import io.freshet.mysql.server.Gtids;
 import io.freshet.mysql.server.Session;
 import io.freshet.mysql.server.Sessions;
 import io.freshet.mysql.server.Sighting;
-import io.freshet.plan.ServerUrl;
-import io.freshet.plan.SourceDef;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;

@@ -1,6 +1,6 @@
 package io.freshet.mysql.server;
 
-import io.freshet.plan.ServerUrl;
+import io.freshet.catalog.ServerUrl;
 import io.freshet.runtime.config.ClusterConfig;
 import java.io.EOFException;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.freshet.mysql.server;
 
+import io.freshet.catalog.ServerUrl;
 import io.freshet.connect.api.Confidential;
-import io.freshet.plan.ServerUrl;
 import java.io.IOException;
 import java.util.List;
 

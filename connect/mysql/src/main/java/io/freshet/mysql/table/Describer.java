@@ -2,10 +2,10 @@ package io.freshet.mysql.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.Description;
 import io.freshet.mysql.server.Session;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
 import java.io.IOException;

@@ -3,11 +3,11 @@ package io.freshet.mysql.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.catalog.ServerUrl;
 import io.freshet.connect.api.Stall;
 import io.freshet.mysql.server.Gtids;
 import io.freshet.mysql.server.Settings;
 import io.freshet.mysql.server.Sighting;
-import io.freshet.plan.ServerUrl;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -1,10 +1,10 @@
 package io.freshet.postgres.copy;
 
+import io.freshet.catalog.ServerUrl;
 import io.freshet.connect.api.Chunk;
 import io.freshet.connect.api.Observation;
 import io.freshet.connect.api.Part;
 import io.freshet.core.Check;
-import io.freshet.plan.ServerUrl;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.server.Layout;
 import io.freshet.postgres.server.Sessions;

@@ -2,9 +2,9 @@ package io.freshet.postgres.decode;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.freshet.catalog.ServerUrl;
 import io.freshet.connect.api.Standing;
 import io.freshet.core.SqlState;
-import io.freshet.plan.ServerUrl;
 import io.freshet.postgres.server.CodePage;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;

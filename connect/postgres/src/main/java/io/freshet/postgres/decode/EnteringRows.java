@@ -2,10 +2,10 @@ package io.freshet.postgres.decode;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.freshet.catalog.ServerUrl;
 import io.freshet.connect.api.Keys;
 import io.freshet.core.Check;
 import io.freshet.core.row.RowBuilder;
-import io.freshet.plan.ServerUrl;
 import io.freshet.postgres.server.LeaderMark;
 import io.freshet.postgres.server.Publication;
 import io.freshet.postgres.server.Session;

@@ -1,6 +1,6 @@
 package io.freshet.postgres.feed;
 
-import io.freshet.plan.ServerUrl;
+import io.freshet.catalog.ServerUrl;
 import io.freshet.postgres.server.Sessions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

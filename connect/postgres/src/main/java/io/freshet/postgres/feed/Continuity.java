@@ -1,9 +1,9 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.catalog.ServerUrl;
 import io.freshet.connect.api.Confidential;
 import io.freshet.connect.api.Stall;
 import io.freshet.connect.api.Standing;
-import io.freshet.plan.ServerUrl;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
 import io.freshet.postgres.server.Mark;

@@ -1,9 +1,9 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.Observation;
 import io.freshet.connect.api.Origin;
 import io.freshet.core.Check;
-import io.freshet.plan.SourceDef;
 import io.freshet.plan.Upstream;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.decode.Outbox;

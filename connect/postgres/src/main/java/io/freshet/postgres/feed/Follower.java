@@ -1,14 +1,14 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.ServerUrl;
+import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.Confidential;
 import io.freshet.connect.api.Observation;
 import io.freshet.connect.api.Origin;
 import io.freshet.connect.api.Stall;
 import io.freshet.connect.api.Standing;
 import io.freshet.core.Check;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.ServerUrl;
-import io.freshet.plan.SourceDef;
 import io.freshet.postgres.copy.ChunkReaders;
 import io.freshet.postgres.decode.ChangeStream;
 import io.freshet.postgres.decode.Followed;

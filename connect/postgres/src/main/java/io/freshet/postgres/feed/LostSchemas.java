@@ -1,9 +1,9 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.catalog.Reference;
+import io.freshet.catalog.SourceDef;
 import io.freshet.core.Hashing;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.Reference;
-import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.postgres.server.Layout;
 import io.freshet.postgres.server.Session;

@@ -1,5 +1,6 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.connect.api.Chunk;
 import io.freshet.connect.api.Confidential;
 import io.freshet.connect.api.Connection;
@@ -9,7 +10,6 @@ import io.freshet.connect.api.Part;
 import io.freshet.connect.api.Stall;
 import io.freshet.connect.api.Standing;
 import io.freshet.core.Check;
-import io.freshet.plan.Catalog;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.runtime.config.ClusterSetting;
 import java.sql.SQLException;

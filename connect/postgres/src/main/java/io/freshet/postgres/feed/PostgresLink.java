@@ -1,5 +1,7 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.catalog.ServerUrl;
+import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.Connection;
 import io.freshet.connect.api.Connector;
 import io.freshet.connect.api.Description;
@@ -9,8 +11,6 @@ import io.freshet.connect.api.ProbeReadings;
 import io.freshet.connect.api.ReusedPositions;
 import io.freshet.connect.api.SourceStatus;
 import io.freshet.connect.api.Standing;
-import io.freshet.plan.ServerUrl;
-import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.BlockFile;
 import io.freshet.postgres.decode.Outbox;
 import io.freshet.postgres.decode.Streaming;

@@ -1,10 +1,10 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.catalog.SourceDef;
 import io.freshet.core.Hashing;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeDetail.Enumeration;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
 import io.freshet.postgres.server.Layout;

@@ -1,5 +1,7 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.catalog.Reference;
+import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.Description;
 import io.freshet.core.Check;
 import io.freshet.core.Hashing;
@@ -7,8 +9,6 @@ import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeDetail;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.Reference;
-import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
 import io.freshet.postgres.decode.Followed;

@@ -1,8 +1,8 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.catalog.ServerUrl;
+import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.Standing;
-import io.freshet.plan.ServerUrl;
-import io.freshet.plan.SourceDef;
 import io.freshet.postgres.server.Hold;
 import io.freshet.postgres.server.LeaderMark;
 import io.freshet.postgres.server.Sessions;

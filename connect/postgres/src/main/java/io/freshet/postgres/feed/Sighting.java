@@ -1,7 +1,7 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.catalog.ServerUrl;
 import io.freshet.connect.api.Confidential;
-import io.freshet.plan.ServerUrl;
 import io.freshet.postgres.server.History;
 import io.freshet.postgres.server.Slot;
 import io.freshet.postgres.server.Timeline;

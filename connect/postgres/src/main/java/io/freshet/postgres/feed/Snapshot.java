@@ -1,13 +1,13 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.Connection;
 import io.freshet.connect.api.Observation;
 import io.freshet.connect.api.Origin;
 import io.freshet.connect.api.ReusedPositions;
 import io.freshet.connect.api.Stall;
 import io.freshet.connect.api.Standing;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.SourceDef;
 import io.freshet.plan.Upstream;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.server.CatalogWatch;

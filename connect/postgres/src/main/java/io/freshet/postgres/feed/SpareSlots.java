@@ -1,9 +1,9 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.catalog.ServerUrl;
 import io.freshet.connect.api.Origin;
 import io.freshet.connect.api.Stall;
 import io.freshet.connect.api.Standing;
-import io.freshet.plan.ServerUrl;
 import io.freshet.postgres.server.History;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;

@@ -1,10 +1,10 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.catalog.ServerUrl;
+import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.Confidential;
 import io.freshet.connect.api.Stall;
 import io.freshet.connect.api.Standing;
-import io.freshet.plan.ServerUrl;
-import io.freshet.plan.SourceDef;
 import io.freshet.postgres.server.History;
 import java.util.Comparator;
 import java.util.List;

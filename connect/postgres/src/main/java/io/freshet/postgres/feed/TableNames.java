@@ -1,11 +1,11 @@
 package io.freshet.postgres.feed;
 
-import io.freshet.plan.Catalog;
-import io.freshet.plan.Reference;
-import io.freshet.plan.SourceDef;
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.Reference;
+import io.freshet.catalog.SourceDef;
+import io.freshet.catalog.ViewDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
-import io.freshet.plan.ViewDef;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.server.Layout;
 import java.util.ArrayList;

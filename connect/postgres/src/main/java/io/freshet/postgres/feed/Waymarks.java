@@ -1,8 +1,8 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.catalog.ServerUrl;
 import io.freshet.connect.api.Standing;
 import io.freshet.core.ClusterVersion;
-import io.freshet.plan.ServerUrl;
 import io.freshet.plan.Upstream;
 import io.freshet.postgres.server.Mark;
 import io.freshet.postgres.server.Sessions;

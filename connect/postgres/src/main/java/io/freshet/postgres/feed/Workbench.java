@@ -1,10 +1,10 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.Connector;
 import io.freshet.connect.api.Stall;
 import io.freshet.connect.api.Standing;
 import io.freshet.core.Check;
-import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.BlockFile;
 import io.freshet.postgres.decode.Outbox;
 import io.freshet.postgres.decode.Streaming;

@@ -1,7 +1,7 @@
 package io.freshet.postgres.probe;
 
-import io.freshet.plan.ServerUrl;
-import io.freshet.plan.SourceDef;
+import io.freshet.catalog.ServerUrl;
+import io.freshet.catalog.SourceDef;
 import io.freshet.postgres.server.AddressWatch;
 import io.freshet.postgres.server.Hold;
 import io.freshet.postgres.server.PaceFunction;

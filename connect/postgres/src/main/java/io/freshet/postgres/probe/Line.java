@@ -1,6 +1,6 @@
 package io.freshet.postgres.probe;
 
-import io.freshet.plan.ServerUrl;
+import io.freshet.catalog.ServerUrl;
 import io.freshet.postgres.server.Timeline;
 import io.freshet.postgres.server.Visibility;
 import java.util.function.Consumer;

@@ -1,11 +1,11 @@
 package io.freshet.postgres.probe;
 
+import io.freshet.catalog.ServerUrl;
+import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.CaptureLog;
 import io.freshet.connect.api.Confidential;
 import io.freshet.connect.api.SourceStatus;
 import io.freshet.core.Check;
-import io.freshet.plan.ServerUrl;
-import io.freshet.plan.SourceDef;
 import io.freshet.postgres.server.Timeline;
 import io.freshet.postgres.server.Visibility;
 import io.freshet.runtime.Env;

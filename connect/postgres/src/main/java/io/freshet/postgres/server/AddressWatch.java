@@ -1,6 +1,6 @@
 package io.freshet.postgres.server;
 
-import io.freshet.plan.ServerUrl;
+import io.freshet.catalog.ServerUrl;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.sql.SQLException;

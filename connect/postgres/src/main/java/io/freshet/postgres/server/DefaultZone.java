@@ -2,7 +2,7 @@ package io.freshet.postgres.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.freshet.plan.ServerUrl;
+import io.freshet.catalog.ServerUrl;
 import io.freshet.runtime.config.ClusterConfig;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;

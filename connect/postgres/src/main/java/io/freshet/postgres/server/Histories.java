@@ -1,6 +1,6 @@
 package io.freshet.postgres.server;
 
-import io.freshet.plan.ServerUrl;
+import io.freshet.catalog.ServerUrl;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.freshet.postgres.server;
 
+import io.freshet.catalog.SourceDef;
 import io.freshet.core.SqlState;
-import io.freshet.plan.SourceDef;
 import io.freshet.runtime.config.ClusterConfig;
 import java.sql.SQLException;
 import java.util.HexFormat;

@@ -1,9 +1,9 @@
 package io.freshet.postgres.server;
 
+import io.freshet.catalog.ServerUrl;
+import io.freshet.catalog.SourceDef;
+import io.freshet.catalog.SourceOption;
 import io.freshet.core.ClusterVersion;
-import io.freshet.plan.ServerUrl;
-import io.freshet.plan.SourceDef;
-import io.freshet.plan.SourceOption;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,9 +1,9 @@
 package io.freshet.postgres.server;
 
+import io.freshet.catalog.ServerUrl;
+import io.freshet.catalog.SourceDef;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.plan.ServerUrl;
-import io.freshet.plan.SourceDef;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;

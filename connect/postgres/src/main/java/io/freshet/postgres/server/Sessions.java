@@ -1,7 +1,7 @@
 package io.freshet.postgres.server;
 
+import io.freshet.catalog.ServerUrl;
 import io.freshet.core.SqlState;
-import io.freshet.plan.ServerUrl;
 import io.freshet.runtime.config.ClusterConfig;
 import java.net.SocketTimeoutException;
 import java.sql.Connection;

@@ -1,6 +1,6 @@
 package io.freshet.postgres.server;
 
-import io.freshet.plan.SourceDef;
+import io.freshet.catalog.SourceDef;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;
 import java.sql.SQLException;

@@ -2,10 +2,10 @@ package io.freshet.postgres.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshet.catalog.ServerUrl;
 import io.freshet.connect.api.SealedPasswords;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.plan.ServerUrl;
 import io.freshet.runtime.config.ClusterConfig;
 import java.net.URLDecoder;
 import java.net.URLEncoder;

@@ -3,7 +3,7 @@ package io.freshet.postgres.decode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.freshet.plan.ServerUrl;
+import io.freshet.catalog.ServerUrl;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Urls;

@@ -3,10 +3,10 @@ package io.freshet.postgres.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.catalog.ServerUrl;
+import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.Stall;
 import io.freshet.connect.api.Standing;
-import io.freshet.plan.ServerUrl;
-import io.freshet.plan.SourceDef;
 import io.freshet.postgres.server.History;
 import io.freshet.postgres.server.PostgresSourceOptions;
 import io.freshet.postgres.server.Slot;

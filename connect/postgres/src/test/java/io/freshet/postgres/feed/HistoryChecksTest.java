@@ -2,10 +2,10 @@ package io.freshet.postgres.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.ServerUrl;
+import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.ReusedPositions;
 import io.freshet.connect.api.Standing;
-import io.freshet.plan.ServerUrl;
-import io.freshet.plan.SourceDef;
 import io.freshet.postgres.server.Hold;
 import io.freshet.postgres.server.LeaderMark;
 import io.freshet.postgres.server.PostgresSourceOptions;

@@ -2,10 +2,10 @@ package io.freshet.postgres.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.SourceDef;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeDetail;
 import io.freshet.expr.TypeKind;
-import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.postgres.server.Layout;
 import io.freshet.postgres.server.PostgresSourceOptions;

@@ -2,8 +2,8 @@ package io.freshet.postgres.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.plan.ServerUrl;
-import io.freshet.plan.SourceDef;
+import io.freshet.catalog.ServerUrl;
+import io.freshet.catalog.SourceDef;
 import io.freshet.postgres.server.Hold;
 import io.freshet.postgres.server.LeaderMark;
 import io.freshet.postgres.server.PostgresSourceOptions;

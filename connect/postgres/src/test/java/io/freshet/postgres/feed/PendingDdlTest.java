@@ -2,7 +2,7 @@ package io.freshet.postgres.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.plan.ServerUrl;
+import io.freshet.catalog.ServerUrl;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Urls;

@@ -2,7 +2,7 @@ package io.freshet.postgres.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.connect.capture.log.EarlierOrigin;
+import io.freshet.capture.log.EarlierOrigin;
 import io.freshet.core.codec.Codec;
 import io.freshet.postgres.server.Timeline;
 import java.util.List;

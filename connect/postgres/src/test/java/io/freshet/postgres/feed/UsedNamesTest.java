@@ -2,14 +2,14 @@ package io.freshet.postgres.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.UsedNames;
 import io.freshet.connect.api.UsedNames.Verdict;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeDetail;
 import io.freshet.expr.TypeKind;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.server.Layout;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.freshet.plan.ServerUrl;
+import io.freshet.catalog.ServerUrl;
 import io.freshet.servers.PostgresPrograms;
 import io.freshet.servers.PostgresServer;
 import java.sql.DriverManager;

@@ -3,7 +3,7 @@ package io.freshet.postgres.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.freshet.plan.ServerUrl;
+import io.freshet.catalog.ServerUrl;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.servers.PostgresPrograms;
 import io.freshet.servers.PostgresServer;

@@ -3,8 +3,8 @@ package io.freshet.postgres.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.freshet.plan.ServerUrl;
-import io.freshet.plan.SourceDef;
+import io.freshet.catalog.ServerUrl;
+import io.freshet.catalog.SourceDef;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.servers.PostgresServer;
 import java.sql.SQLException;

@@ -2,7 +2,7 @@ package io.freshet.postgres.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.plan.ServerUrl;
+import io.freshet.catalog.ServerUrl;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.servers.PostgresCluster;
 import java.sql.SQLException;

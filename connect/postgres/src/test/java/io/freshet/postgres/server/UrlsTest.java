@@ -3,11 +3,11 @@ package io.freshet.postgres.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.catalog.ServerUrl;
+import io.freshet.catalog.SourceDef;
+import io.freshet.catalog.SourceOption;
 import io.freshet.connect.api.SealedPasswords;
 import io.freshet.core.SqlException;
-import io.freshet.plan.ServerUrl;
-import io.freshet.plan.SourceDef;
-import io.freshet.plan.SourceOption;
 import io.freshet.runtime.config.ClusterConfig;
 import java.sql.SQLException;
 import java.util.List;

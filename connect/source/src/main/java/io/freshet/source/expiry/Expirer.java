@@ -1,6 +1,6 @@
 package io.freshet.source.expiry;
 
-import io.freshet.plan.ExpiryRule;
+import io.freshet.catalog.ExpiryRule;
 import io.freshet.source.ExpiryOrder;
 import io.freshet.source.state.Database;
 import io.micrometer.core.instrument.MeterRegistry;

@@ -1,5 +1,6 @@
 package io.freshet.source.expiry;
 
+import io.freshet.catalog.ExpiryRule;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBuilder;
@@ -8,7 +9,6 @@ import io.freshet.core.row.Vector;
 import io.freshet.core.storage.Slice;
 import io.freshet.expr.Datum;
 import io.freshet.expr.eval.Evaluator;
-import io.freshet.plan.ExpiryRule;
 import io.freshet.plan.KeyEncoder;
 import io.freshet.plan.TableDef;
 import io.freshet.source.log.Changes;

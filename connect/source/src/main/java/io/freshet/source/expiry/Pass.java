@@ -1,6 +1,6 @@
 package io.freshet.source.expiry;
 
-import io.freshet.plan.ExpiryRule;
+import io.freshet.catalog.ExpiryRule;
 import io.freshet.source.state.RangeTree;
 import org.jspecify.annotations.Nullable;
 

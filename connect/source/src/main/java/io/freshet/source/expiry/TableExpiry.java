@@ -1,11 +1,11 @@
 package io.freshet.source.expiry;
 
+import io.freshet.catalog.ExpiryRule;
 import io.freshet.core.Check;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.Vector;
 import io.freshet.core.storage.Slice;
-import io.freshet.plan.ExpiryRule;
 import io.freshet.plan.Padding;
 import io.freshet.source.log.Bundles;
 import io.freshet.source.log.Changes;

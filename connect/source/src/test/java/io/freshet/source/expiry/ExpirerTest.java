@@ -2,6 +2,8 @@ package io.freshet.source.expiry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.ExpiryRule;
+import io.freshet.catalog.Property;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
 import io.freshet.expr.Datum;
@@ -10,8 +12,6 @@ import io.freshet.expr.value.Interval;
 import io.freshet.expr.value.Times;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.Declaration;
-import io.freshet.plan.ExpiryRule;
-import io.freshet.plan.Property;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
 import io.freshet.source.ExpiryOrder;

@@ -1,5 +1,6 @@
 package io.freshet.dataflow.lower;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.Vector;
@@ -17,7 +18,6 @@ import io.freshet.plan.JoinKind;
 import io.freshet.plan.Plan;
 import io.freshet.plan.SortKey;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

@@ -1,12 +1,12 @@
 package io.freshet.dataflow.lower;
 
+import io.freshet.catalog.DeclaredTables;
+import io.freshet.catalog.ViewDef;
 import io.freshet.dataflow.graph.Audience;
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
-import io.freshet.plan.DeclaredTables;
 import io.freshet.plan.Plan;
-import io.freshet.plan.ViewDef;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;

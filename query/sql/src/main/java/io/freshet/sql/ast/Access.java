@@ -1,6 +1,6 @@
 package io.freshet.sql.ast;
 
-import io.freshet.plan.access.Privilege;
+import io.freshet.catalog.access.Privilege;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

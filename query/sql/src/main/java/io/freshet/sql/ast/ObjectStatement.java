@@ -1,6 +1,6 @@
 package io.freshet.sql.ast;
 
-import io.freshet.plan.ObjectKind;
+import io.freshet.catalog.ObjectKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

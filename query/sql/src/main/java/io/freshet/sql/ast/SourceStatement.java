@@ -1,6 +1,6 @@
 package io.freshet.sql.ast;
 
-import io.freshet.plan.SourceOption;
+import io.freshet.catalog.SourceOption;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.freshet.sql.ast;
 
-import io.freshet.plan.IndexDef;
+import io.freshet.catalog.IndexDef;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

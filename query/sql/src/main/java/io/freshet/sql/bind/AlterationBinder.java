@@ -1,15 +1,15 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Serial;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
-import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import io.freshet.sql.ast.Name;
 import io.freshet.sql.ast.Statement;
 import io.freshet.sql.bound.Bound;

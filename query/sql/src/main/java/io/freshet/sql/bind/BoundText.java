@@ -1,12 +1,12 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.CatalogObject;
+import io.freshet.catalog.QualifiedName;
+import io.freshet.catalog.Reference;
+import io.freshet.catalog.Wording;
 import io.freshet.expr.Expr;
-import io.freshet.plan.CatalogObject;
 import io.freshet.plan.InheritedOrders;
 import io.freshet.plan.Plan;
-import io.freshet.plan.QualifiedName;
-import io.freshet.plan.Reference;
-import io.freshet.plan.Wording;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.Name;
 import io.freshet.sql.syntax.Spans;

@@ -1,8 +1,8 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.Plan;
 import io.freshet.sql.rel.Lists;
 import java.util.Collections;

@@ -1,17 +1,17 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.Premise;
+import io.freshet.catalog.access.Need;
 import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.resolve.Resolver;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
 import io.freshet.plan.Plan;
-import io.freshet.plan.Premise;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.access.Need;
 import io.freshet.sql.ast.Query;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Computed;

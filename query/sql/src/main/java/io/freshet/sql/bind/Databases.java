@@ -1,5 +1,7 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.QualifiedName;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -9,8 +11,6 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeDetail;
 import io.freshet.expr.locale.Collations;
 import io.freshet.expr.resolve.Conventions;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.QualifiedName;
 import io.freshet.plan.Upstream;
 import io.freshet.sql.ast.TypeName;
 import java.util.ArrayList;

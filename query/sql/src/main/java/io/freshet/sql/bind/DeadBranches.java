@@ -1,5 +1,6 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.SqlException;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
@@ -7,7 +8,6 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.plan.Plan;
-import io.freshet.plan.ViewDef;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.rel.Rel;
 import io.freshet.sql.rel.Subquery;

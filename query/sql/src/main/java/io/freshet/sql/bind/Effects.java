@@ -1,6 +1,6 @@
 package io.freshet.sql.bind;
 
-import io.freshet.plan.InlinedDef;
+import io.freshet.catalog.InlinedDef;
 import io.freshet.sql.bound.Effect;
 import java.util.Collections;
 import java.util.EnumSet;

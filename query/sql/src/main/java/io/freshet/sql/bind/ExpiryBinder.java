@@ -1,5 +1,7 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.Property;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -8,8 +10,6 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.value.Interval;
 import io.freshet.expr.value.ValueType;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.Property;
 import io.freshet.plan.TableDef;
 import io.freshet.sql.ast.Statement;
 import java.util.Collection;

@@ -1,11 +1,11 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.Plan;
 import io.freshet.plan.Write;
 import java.util.stream.Stream;

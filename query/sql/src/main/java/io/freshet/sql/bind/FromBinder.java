@@ -1,5 +1,6 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.Wording;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
@@ -7,7 +8,6 @@ import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.JoinKind;
-import io.freshet.plan.Wording;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.From;
 import io.freshet.sql.ast.Name;

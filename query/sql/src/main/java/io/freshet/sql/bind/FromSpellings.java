@@ -1,9 +1,9 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.QualifiedName;
 import io.freshet.core.Check;
 import io.freshet.expr.Expr;
 import io.freshet.expr.function.Identifiers;
-import io.freshet.plan.QualifiedName;
 import io.freshet.sql.ast.From;
 import io.freshet.sql.ast.Name;
 import io.freshet.sql.rel.Lists;

@@ -1,5 +1,13 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.InlinedDef;
+import io.freshet.catalog.InlinedQuery;
+import io.freshet.catalog.Reference;
+import io.freshet.catalog.Trades;
+import io.freshet.catalog.ViewDef;
+import io.freshet.catalog.Wording;
+import io.freshet.catalog.access.Need;
+import io.freshet.catalog.access.Privilege;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Collated;
@@ -8,14 +16,6 @@ import io.freshet.expr.Exprs;
 import io.freshet.expr.resolve.CastContext;
 import io.freshet.expr.resolve.Resolver;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.InlinedDef;
-import io.freshet.plan.InlinedQuery;
-import io.freshet.plan.Reference;
-import io.freshet.plan.Trades;
-import io.freshet.plan.ViewDef;
-import io.freshet.plan.Wording;
-import io.freshet.plan.access.Need;
-import io.freshet.plan.access.Privilege;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.From;
 import io.freshet.sql.ast.Name;

@@ -1,5 +1,9 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.InlinedDef;
+import io.freshet.catalog.QualifiedName;
+import io.freshet.catalog.Wording;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
@@ -9,11 +13,7 @@ import io.freshet.expr.function.Signature;
 import io.freshet.expr.function.TypePattern;
 import io.freshet.expr.resolve.CastContext;
 import io.freshet.expr.resolve.Resolver;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.InlinedDef;
-import io.freshet.plan.QualifiedName;
-import io.freshet.plan.Wording;
 import io.freshet.sql.ast.Name;
 import io.freshet.sql.rel.Lists;
 import java.util.Collections;

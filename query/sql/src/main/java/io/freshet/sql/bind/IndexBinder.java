@@ -1,15 +1,15 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.CatalogObject;
+import io.freshet.catalog.IndexDef;
+import io.freshet.catalog.ObjectKind;
+import io.freshet.catalog.QualifiedName;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.SqlType;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.CatalogObject;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.IndexDef;
-import io.freshet.plan.ObjectKind;
-import io.freshet.plan.QualifiedName;
 import io.freshet.sql.ast.Statement;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.rel.Lists;

@@ -1,10 +1,10 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.Plan;
 import io.freshet.plan.TableDef;

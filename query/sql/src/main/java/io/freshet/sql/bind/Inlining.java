@@ -1,13 +1,13 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.InlinedDef;
+import io.freshet.catalog.Premise;
+import io.freshet.catalog.QualifiedName;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.Allowance;
 import io.freshet.core.row.Effort;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.InlinedDef;
-import io.freshet.plan.Premise;
-import io.freshet.plan.QualifiedName;
 import io.freshet.sql.ast.FunctionHeader;
 import io.freshet.sql.ast.Query;
 import io.freshet.sql.syntax.Parser;

@@ -1,5 +1,7 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.access.Need;
+import io.freshet.catalog.access.Privilege;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
@@ -8,8 +10,6 @@ import io.freshet.expr.Serial;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Write;
-import io.freshet.plan.access.Need;
-import io.freshet.plan.access.Privilege;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.From;
 import io.freshet.sql.ast.Query;

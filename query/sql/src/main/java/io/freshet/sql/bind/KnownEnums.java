@@ -1,16 +1,16 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.InlinedQuery;
+import io.freshet.catalog.Reference;
+import io.freshet.catalog.SourceDef;
+import io.freshet.catalog.ViewDef;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeDetail.Enumeration;
 import io.freshet.expr.TypeKind;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.InlinedQuery;
 import io.freshet.plan.Plan;
-import io.freshet.plan.Reference;
-import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import io.freshet.sql.rel.Lists;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.expr.Expr;
 import io.freshet.expr.resolve.ZonePins;
 import io.freshet.plan.Plan;
-import io.freshet.plan.ViewDef;
 import java.util.ArrayList;
 import java.util.List;
 

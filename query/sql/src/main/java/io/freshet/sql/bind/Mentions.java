@@ -1,13 +1,13 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogObject;
+import io.freshet.catalog.InlinedDef;
+import io.freshet.catalog.Reference;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogObject;
-import io.freshet.plan.InlinedDef;
-import io.freshet.plan.Reference;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;

@@ -1,5 +1,11 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.InlinedDef;
+import io.freshet.catalog.ObjectKind;
+import io.freshet.catalog.QualifiedName;
+import io.freshet.catalog.ViewDef;
+import io.freshet.catalog.Wording;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -14,13 +20,7 @@ import io.freshet.expr.function.Identifiers;
 import io.freshet.expr.resolve.Resolver;
 import io.freshet.expr.value.ArrayValues;
 import io.freshet.expr.value.ValueType;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.InlinedDef;
-import io.freshet.plan.ObjectKind;
 import io.freshet.plan.Plan;
-import io.freshet.plan.QualifiedName;
-import io.freshet.plan.ViewDef;
-import io.freshet.plan.Wording;
 import io.freshet.sql.ast.Name;
 import io.freshet.sql.ast.TypeName;
 import io.freshet.sql.rel.Lists;

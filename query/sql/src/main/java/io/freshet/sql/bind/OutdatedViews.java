@@ -1,10 +1,10 @@
 package io.freshet.sql.bind;
 
-import io.freshet.plan.Catalog;
-import io.freshet.plan.FollowedTables;
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.FollowedTables;
+import io.freshet.catalog.Reference;
+import io.freshet.catalog.ViewDef;
 import io.freshet.plan.Plan;
-import io.freshet.plan.Reference;
-import io.freshet.plan.ViewDef;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;

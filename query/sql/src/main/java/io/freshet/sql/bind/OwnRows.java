@@ -1,14 +1,14 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.InlinedDef;
+import io.freshet.catalog.InlinedQuery;
+import io.freshet.catalog.Reference;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Comparison;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.InlinedDef;
-import io.freshet.plan.InlinedQuery;
-import io.freshet.plan.Reference;
 import io.freshet.plan.TableDef;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.From;

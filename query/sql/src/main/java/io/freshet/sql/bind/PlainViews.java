@@ -1,19 +1,19 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.InlinedDef;
+import io.freshet.catalog.InlinedQuery;
+import io.freshet.catalog.Reference;
+import io.freshet.catalog.Trades;
+import io.freshet.catalog.ViewDef;
+import io.freshet.catalog.access.Need;
+import io.freshet.catalog.access.Privilege;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.FilteredScan;
-import io.freshet.plan.InlinedDef;
-import io.freshet.plan.InlinedQuery;
 import io.freshet.plan.Plan;
-import io.freshet.plan.Reference;
 import io.freshet.plan.SortKey;
-import io.freshet.plan.Trades;
-import io.freshet.plan.ViewDef;
-import io.freshet.plan.access.Need;
-import io.freshet.plan.access.Privilege;
 import io.freshet.sql.ast.Query;
 import io.freshet.sql.bound.SessionCall;
 import io.freshet.sql.rel.Lists;

@@ -1,20 +1,20 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.InlinedDef;
+import io.freshet.catalog.QualifiedName;
+import io.freshet.catalog.Reference;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.resolve.Resolver;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnUse;
 import io.freshet.plan.InheritedOrders;
-import io.freshet.plan.InlinedDef;
 import io.freshet.plan.Plan;
-import io.freshet.plan.QualifiedName;
-import io.freshet.plan.Reference;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import io.freshet.sql.rel.Conditions;
 import io.freshet.sql.rel.Extension;
 import io.freshet.sql.rel.Lists;

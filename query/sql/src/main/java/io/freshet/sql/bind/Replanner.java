@@ -1,19 +1,20 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.DeclaredTables;
+import io.freshet.catalog.FollowedTables;
+import io.freshet.catalog.Reference;
+import io.freshet.catalog.SourceDef;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.SqlType;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
+import io.freshet.migrate.LostMeanings;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.ColumnUse;
-import io.freshet.plan.DeclaredTables;
-import io.freshet.plan.FollowedTables;
 import io.freshet.plan.Plan;
-import io.freshet.plan.Reference;
-import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.SystemObjects;
 import io.freshet.sql.rel.Lists;

@@ -1,5 +1,6 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.InlinedDef;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
@@ -7,7 +8,6 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.expr.function.Identifiers;
 import io.freshet.expr.value.ValueType;
-import io.freshet.plan.InlinedDef;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.From;
 import io.freshet.sql.ast.Name;

@@ -1,5 +1,10 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.Property;
+import io.freshet.catalog.QualifiedName;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -11,16 +16,11 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.aggregate.AggregateKind;
 import io.freshet.expr.resolve.CastContext;
 import io.freshet.plan.AggregateCall;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.Declaration;
 import io.freshet.plan.Plan;
-import io.freshet.plan.Property;
-import io.freshet.plan.QualifiedName;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
-import io.freshet.plan.ViewDef;
 import io.freshet.sql.ast.From;
 import io.freshet.sql.ast.Query;
 import io.freshet.sql.ast.Statement;

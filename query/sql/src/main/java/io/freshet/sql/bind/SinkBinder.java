@@ -1,14 +1,14 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.SinkDef;
+import io.freshet.catalog.Trades;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.SqlType;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.SinkDef;
-import io.freshet.plan.Trades;
-import io.freshet.plan.ViewDef;
 import io.freshet.sql.ast.SinkStatement;
 import io.freshet.sql.bound.Bound;
 import java.util.List;

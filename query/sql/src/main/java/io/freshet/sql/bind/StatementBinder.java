@@ -1,5 +1,6 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.core.SqlException;
 import io.freshet.expr.Comparison;
 import io.freshet.expr.Expr;
@@ -7,7 +8,6 @@ import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.function.Builtins;
 import io.freshet.expr.function.SetFunctions;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.FilteredScan;
 import io.freshet.plan.Plan;

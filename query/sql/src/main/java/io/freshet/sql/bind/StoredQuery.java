@@ -1,18 +1,18 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.InlinedDef;
+import io.freshet.catalog.InlinedQuery;
+import io.freshet.catalog.Reference;
+import io.freshet.catalog.ViewDef;
+import io.freshet.catalog.Wording;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.SqlType;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.InheritedOrders;
-import io.freshet.plan.InlinedDef;
-import io.freshet.plan.InlinedQuery;
 import io.freshet.plan.Plan;
-import io.freshet.plan.Reference;
 import io.freshet.plan.SortKey;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
-import io.freshet.plan.Wording;
 import io.freshet.sql.ast.Query;
 import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.SessionCall;

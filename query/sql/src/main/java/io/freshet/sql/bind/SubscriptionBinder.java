@@ -1,19 +1,19 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogObject;
+import io.freshet.catalog.ObjectKind;
+import io.freshet.catalog.ViewDef;
+import io.freshet.catalog.Wording;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogObject;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.FilteredScan;
-import io.freshet.plan.ObjectKind;
 import io.freshet.plan.Plan;
-import io.freshet.plan.ViewDef;
-import io.freshet.plan.Wording;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.Statement;
 import io.freshet.sql.bound.Bound;

@@ -1,5 +1,6 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.InlinedDef;
 import io.freshet.core.SqlException;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
@@ -10,7 +11,6 @@ import io.freshet.expr.function.SetFunctions;
 import io.freshet.expr.resolve.CastContext;
 import io.freshet.expr.resolve.Resolver;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.InlinedDef;
 import io.freshet.plan.Plan;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.From;

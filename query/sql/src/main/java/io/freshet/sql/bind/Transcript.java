@@ -1,8 +1,8 @@
 package io.freshet.sql.bind;
 
+import io.freshet.catalog.InlinedDef;
 import io.freshet.expr.Expr;
 import io.freshet.expr.SqlType;
-import io.freshet.plan.InlinedDef;
 import io.freshet.plan.TableDef;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.From;

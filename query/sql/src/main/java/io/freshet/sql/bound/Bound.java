@@ -1,17 +1,17 @@
 package io.freshet.sql.bound;
 
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.Premise;
+import io.freshet.catalog.SinkDef;
+import io.freshet.catalog.ViewDef;
 import io.freshet.expr.Expr;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeDetail;
-import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.FilteredScan;
 import io.freshet.plan.Plan;
-import io.freshet.plan.Premise;
-import io.freshet.plan.SinkDef;
 import io.freshet.plan.SortKey;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import io.freshet.plan.Write;
 import io.freshet.sql.ast.CopyOption;
 import io.freshet.sql.ast.SinkStatement;

@@ -1,7 +1,7 @@
 package io.freshet.sql.bound;
 
-import io.freshet.plan.Catalog;
-import io.freshet.plan.access.Roles;
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.access.Roles;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package io.freshet.sql.bound;
 
+import io.freshet.catalog.Premise;
+import io.freshet.catalog.access.Need;
+import io.freshet.catalog.access.Privilege;
 import io.freshet.plan.Plan;
-import io.freshet.plan.Premise;
-import io.freshet.plan.access.Need;
-import io.freshet.plan.access.Privilege;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;

@@ -1,7 +1,7 @@
 package io.freshet.sql.bound;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.expr.SqlType;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
 import java.util.List;
 import java.util.Optional;

@@ -1,11 +1,11 @@
 package io.freshet.sql.print;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.InlinedDef;
+import io.freshet.catalog.ViewDef;
+import io.freshet.catalog.Wording;
 import io.freshet.expr.function.Identifiers;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.InlinedDef;
-import io.freshet.plan.ViewDef;
-import io.freshet.plan.Wording;
 import io.freshet.sql.bind.StoredQuery;
 import io.freshet.sql.bound.SystemObjects;
 import io.freshet.sql.rel.Lists;

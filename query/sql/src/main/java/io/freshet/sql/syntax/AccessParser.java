@@ -1,9 +1,9 @@
 package io.freshet.sql.syntax;
 
+import io.freshet.catalog.ObjectKind;
+import io.freshet.catalog.access.Privilege;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.plan.ObjectKind;
-import io.freshet.plan.access.Privilege;
 import io.freshet.sql.ast.Access;
 import io.freshet.sql.ast.Name;
 import io.freshet.sql.ast.ObjectStatement;

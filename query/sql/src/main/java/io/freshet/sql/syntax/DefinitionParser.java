@@ -1,9 +1,9 @@
 package io.freshet.sql.syntax;
 
+import io.freshet.catalog.DeclaredTables;
+import io.freshet.catalog.IndexDef;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.plan.DeclaredTables;
-import io.freshet.plan.IndexDef;
 import io.freshet.sql.ast.Access;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.Name;

@@ -1,9 +1,9 @@
 package io.freshet.sql.syntax;
 
+import io.freshet.catalog.CatalogObject;
+import io.freshet.catalog.ObjectKind;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.plan.CatalogObject;
-import io.freshet.plan.ObjectKind;
 import io.freshet.sql.ast.Command;
 import io.freshet.sql.ast.Name;
 import io.freshet.sql.ast.ObjectStatement;

@@ -1,6 +1,6 @@
 package io.freshet.sql.syntax;
 
-import io.freshet.plan.SourceOption;
+import io.freshet.catalog.SourceOption;
 import io.freshet.sql.ast.SourceStatement;
 import io.freshet.sql.syntax.Token.Kind;
 import java.util.ArrayList;

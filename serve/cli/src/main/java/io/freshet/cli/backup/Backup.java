@@ -2,6 +2,8 @@ package io.freshet.cli.backup;
 
 import static io.freshet.cli.CommandException.require;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.SourceDef;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.backup.BackupFolder.Manifest;
 import io.freshet.cli.cluster.ClusterFolder;
@@ -12,8 +14,6 @@ import io.freshet.cli.status.Admin;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.NodeStatus;

@@ -1,9 +1,9 @@
 package io.freshet.cli.backup;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.cli.CommandException;
 import io.freshet.core.Frontier;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.EarlierCatalog;
+import io.freshet.migrate.EarlierManifest;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.real.Durably;
 import io.freshet.runtime.real.FileTrees;
@@ -34,9 +34,6 @@ public final class BackupFolder extends BackupFiles {
         }
     }
 
-    /** A manifest of the files' versions 1 to 3. */
-    private record EarlierManifest(EarlierCatalog catalog, Frontier frontier, long timeMicros) {}
-
     public BackupFolder(Path root) {
         this.root = root;
     }
@@ -53,8 +50,7 @@ public final class BackupFolder extends BackupFiles {
                         new ByteArrayInputStream(file),
                         name,
                         EarlierManifest.class,
-                        old -> reader.accept(
-                                new Manifest(old.catalog.convert(List.of()).snapshot(), old.frontier, old.timeMicros)));
+                        old -> reader.accept(new Manifest(old.converted(), old.frontier(), old.timeMicros())));
     }
 
     /** Refuses a folder that is there, unless an interrupted backup has left it, and all that is in it. */

@@ -1,9 +1,9 @@
 package io.freshet.cli.backup;
 
+import io.freshet.catalog.CatalogChange;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.codec.Codec;
-import io.freshet.plan.CatalogChange;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;

@@ -1,13 +1,13 @@
 package io.freshet.cli.backup;
 
+import io.freshet.capture.log.ImageClient;
+import io.freshet.capture.log.SavedLog;
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.DeclaredTables;
+import io.freshet.catalog.SourceDef;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.backup.BackupFolder.Manifest;
-import io.freshet.connect.capture.log.ImageClient;
-import io.freshet.connect.capture.log.SavedLog;
 import io.freshet.core.SqlException;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.DeclaredTables;
-import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
 import java.io.IOException;
 import java.time.Duration;

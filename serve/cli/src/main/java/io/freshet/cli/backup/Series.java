@@ -2,10 +2,10 @@ package io.freshet.cli.backup;
 
 import static io.freshet.cli.CommandException.require;
 
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.Property.Backups;
 import io.freshet.cli.status.Admin;
 import io.freshet.controller.client.ControllerClient;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.Property.Backups;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.HexFormat;

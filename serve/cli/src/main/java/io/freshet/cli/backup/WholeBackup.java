@@ -2,10 +2,10 @@ package io.freshet.cli.backup;
 
 import static io.freshet.cli.CommandException.require;
 
+import io.freshet.capture.log.SavedLog;
+import io.freshet.catalog.SourceDef;
 import io.freshet.cli.backup.BackupFolder.Manifest;
-import io.freshet.connect.capture.log.SavedLog;
 import io.freshet.core.Versions;
-import io.freshet.plan.SourceDef;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.real.FileTrees;
 import java.io.IOException;

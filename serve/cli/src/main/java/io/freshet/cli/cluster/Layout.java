@@ -3,7 +3,7 @@ package io.freshet.cli.cluster;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.bench.data.Workload;
-import io.freshet.plan.SourceDef;
+import io.freshet.catalog.SourceDef;
 import io.freshet.runtime.config.Blueprint;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;

@@ -2,6 +2,8 @@ package io.freshet.cli.machines;
 
 import static io.freshet.cli.CommandException.require;
 
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.ViewDef;
 import io.freshet.cli.cluster.ClusterFolder;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.cluster.Poll;
@@ -9,8 +11,6 @@ import io.freshet.cli.status.Admin;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.controller.load.RunLoad;
 import io.freshet.core.Versions;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.admin.Build;
 import io.freshet.runtime.config.Blueprint;
 import io.freshet.runtime.config.ClusterConfig;

@@ -1,9 +1,9 @@
 package io.freshet.cli.node;
 
+import io.freshet.capture.CaptureNode;
+import io.freshet.capture.CaptureProbes;
 import io.freshet.connect.api.Connectors;
 import io.freshet.connect.api.SourceNodes;
-import io.freshet.connect.capture.CaptureNode;
-import io.freshet.connect.capture.CaptureProbes;
 import io.freshet.controller.ControllerNode;
 import io.freshet.core.ClusterVersion;
 import io.freshet.gateway.GatewayNode;

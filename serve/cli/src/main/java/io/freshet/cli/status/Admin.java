@@ -1,13 +1,13 @@
 package io.freshet.cli.status;
 
+import io.freshet.capture.log.CaptureProtocol;
+import io.freshet.catalog.SourceDef;
 import io.freshet.cli.CommandException;
-import io.freshet.connect.capture.log.CaptureProtocol;
 import io.freshet.consensus.client.GoOnWithout;
 import io.freshet.consensus.client.KnownMoves;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.core.ClusterVersion;
 import io.freshet.core.Versions;
-import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.ForwardingEnv;
 import io.freshet.runtime.NodeStatus;

@@ -1,6 +1,6 @@
 package io.freshet.cli.status;
 
-import io.freshet.connect.capture.CaptureNode;
+import io.freshet.capture.CaptureNode;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.Membership;

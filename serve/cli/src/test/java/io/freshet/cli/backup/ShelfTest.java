@@ -3,6 +3,7 @@ package io.freshet.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.backup.BackupFolder.Manifest;
 import io.freshet.cli.bucket.Bucket;
@@ -10,7 +11,6 @@ import io.freshet.cli.cluster.Layout;
 import io.freshet.core.Frontier;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
-import io.freshet.plan.Catalog;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.testkit.S3Server;
 import java.io.IOException;

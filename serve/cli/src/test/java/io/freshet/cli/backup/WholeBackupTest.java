@@ -3,12 +3,12 @@ package io.freshet.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.backup.BackupFolder.Manifest;
 import io.freshet.cli.cluster.Layout;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.core.Frontier;
-import io.freshet.plan.Catalog;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.Role;

@@ -2,9 +2,9 @@ package io.freshet.gateway.auth;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshet.catalog.access.ScramVerifier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.plan.access.ScramVerifier;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Base64;

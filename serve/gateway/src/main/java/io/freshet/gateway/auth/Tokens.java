@@ -1,14 +1,14 @@
 package io.freshet.gateway.auth;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.access.RoleDef;
+import io.freshet.catalog.access.Roles;
 import io.freshet.core.Check;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.access.RoleDef;
-import io.freshet.plan.access.Roles;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;

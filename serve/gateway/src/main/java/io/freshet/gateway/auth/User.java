@@ -1,16 +1,16 @@
 package io.freshet.gateway.auth;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.NameSearch;
+import io.freshet.catalog.ViewDef;
+import io.freshet.catalog.access.Need;
+import io.freshet.catalog.access.RoleDef;
+import io.freshet.catalog.access.Roles;
 import io.freshet.connect.api.Confidential;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.settings.Settings;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.NameSearch;
 import io.freshet.plan.Plan;
-import io.freshet.plan.ViewDef;
-import io.freshet.plan.access.Need;
-import io.freshet.plan.access.RoleDef;
-import io.freshet.plan.access.Roles;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;

@@ -2,14 +2,14 @@ package io.freshet.gateway.auth;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.access.RoleDef;
+import io.freshet.catalog.access.Roles;
+import io.freshet.catalog.access.ScramVerifier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.access.RoleDef;
-import io.freshet.plan.access.Roles;
-import io.freshet.plan.access.ScramVerifier;
 import java.net.SocketAddress;
 import java.security.SecureRandom;
 import java.util.Arrays;

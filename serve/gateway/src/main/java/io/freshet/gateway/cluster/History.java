@@ -1,15 +1,15 @@
 package io.freshet.gateway.cluster;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.Property;
+import io.freshet.catalog.Property.Eras;
+import io.freshet.catalog.Property.FormerSource;
+import io.freshet.catalog.ViewDef;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.Property;
-import io.freshet.plan.Property.Eras;
-import io.freshet.plan.Property.FormerSource;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;
 import java.util.Collection;

@@ -1,11 +1,11 @@
 package io.freshet.gateway.cluster;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.TableDef;
 import io.freshet.source.Operation;
 import io.freshet.source.SourceWriter;

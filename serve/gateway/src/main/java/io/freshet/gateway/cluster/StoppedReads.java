@@ -1,11 +1,11 @@
 package io.freshet.gateway.cluster;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Futures;
-import io.freshet.plan.ViewDef;
 import io.freshet.store.ViewStatus;
 import java.time.Duration;
 import java.util.HashSet;

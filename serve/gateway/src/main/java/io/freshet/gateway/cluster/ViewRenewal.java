@@ -1,10 +1,10 @@
 package io.freshet.gateway.cluster;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.ViewDef;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.dataflow.Dataflow;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.sql.bind.OutdatedViews;
 import io.freshet.sql.bind.Replanner;

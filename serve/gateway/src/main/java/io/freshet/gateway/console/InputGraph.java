@@ -1,11 +1,11 @@
 package io.freshet.gateway.console;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Frontier;
 import io.freshet.gateway.auth.User;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.Plan;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

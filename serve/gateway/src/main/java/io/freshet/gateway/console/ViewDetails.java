@@ -1,9 +1,9 @@
 package io.freshet.gateway.console;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.gateway.monitor.Overview;
 import io.freshet.gateway.system.ViewState;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.ViewDef;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

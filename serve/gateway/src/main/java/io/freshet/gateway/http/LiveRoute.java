@@ -1,5 +1,7 @@
 package io.freshet.gateway.http;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.NameSearch;
 import io.freshet.core.Check;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlError;
@@ -19,8 +21,6 @@ import io.freshet.gateway.subscribe.FeedRequest;
 import io.freshet.gateway.subscribe.Feeds;
 import io.freshet.gateway.subscribe.Manner;
 import io.freshet.gateway.subscribe.Terms;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.NameSearch;
 import io.freshet.sql.bound.Bound;
 import java.util.HashMap;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.freshet.gateway.http;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.Allowance;
@@ -15,7 +16,6 @@ import io.freshet.gateway.subscribe.Viewpoint;
 import io.freshet.gateway.system.Caller;
 import io.freshet.gateway.system.SystemCatalog;
 import io.freshet.gateway.system.SystemFunctions;
-import io.freshet.plan.Catalog;
 import io.freshet.sql.Sql;
 import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.ast.Statement;

@@ -2,6 +2,9 @@ package io.freshet.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.QualifiedName;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Check;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
@@ -25,11 +28,8 @@ import io.freshet.gateway.statement.Planned;
 import io.freshet.gateway.subscribe.FeedRequest;
 import io.freshet.gateway.subscribe.Manner;
 import io.freshet.gateway.subscribe.Terms;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.Plan;
-import io.freshet.plan.QualifiedName;
-import io.freshet.plan.ViewDef;
 import io.freshet.source.Weights;
 import io.freshet.sql.Sql;
 import io.freshet.sql.bound.Bound;

@@ -1,5 +1,7 @@
 package io.freshet.gateway.http;
 
+import io.freshet.catalog.NameSearch;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Moment;
 import io.freshet.core.row.RowBatch;
 import io.freshet.expr.value.JsonText;
@@ -17,8 +19,6 @@ import io.freshet.gateway.subscribe.Projection;
 import io.freshet.gateway.subscribe.Terms;
 import io.freshet.mirror.ViewRows;
 import io.freshet.plan.JsonRows;
-import io.freshet.plan.NameSearch;
-import io.freshet.plan.ViewDef;
 import io.netty.buffer.ByteBufUtil;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,7 +1,7 @@
 package io.freshet.gateway.http;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.gateway.auth.User;
-import io.freshet.plan.Catalog;
 import java.util.function.Consumer;
 
 /**

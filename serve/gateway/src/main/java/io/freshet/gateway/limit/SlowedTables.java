@@ -1,10 +1,10 @@
 package io.freshet.gateway.limit;
 
-import io.freshet.plan.Catalog;
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.ViewDef;
+import io.freshet.catalog.access.Privilege;
 import io.freshet.plan.Plan;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
-import io.freshet.plan.access.Privilege;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;

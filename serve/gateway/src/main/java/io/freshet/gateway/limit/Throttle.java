@@ -1,10 +1,10 @@
 package io.freshet.gateway.limit;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.controller.protocol.Watch;
 import io.freshet.core.Moment;
 import io.freshet.mirror.Mirror;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.store.ViewStatus;

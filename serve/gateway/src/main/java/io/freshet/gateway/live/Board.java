@@ -1,5 +1,6 @@
 package io.freshet.gateway.live;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.core.Check;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
@@ -8,7 +9,6 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
-import io.freshet.plan.Catalog;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import java.time.Duration;

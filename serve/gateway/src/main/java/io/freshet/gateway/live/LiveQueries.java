@@ -1,5 +1,6 @@
 package io.freshet.gateway.live;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.row.Allowance;
@@ -9,7 +10,6 @@ import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.mirror.Subscription;
 import io.freshet.mirror.contents.LazyRows;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.Plan;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;

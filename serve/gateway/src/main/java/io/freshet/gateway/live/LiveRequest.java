@@ -1,7 +1,7 @@
 package io.freshet.gateway.live;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.core.Frontier;
-import io.freshet.plan.Catalog;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

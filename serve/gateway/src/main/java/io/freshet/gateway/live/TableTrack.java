@@ -1,5 +1,6 @@
 package io.freshet.gateway.live;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.core.Check;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
@@ -12,7 +13,6 @@ import io.freshet.mirror.Subscription;
 import io.freshet.mirror.Update;
 import io.freshet.mirror.contents.Filter;
 import io.freshet.mirror.contents.LazyRows;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.read.Wanted;
 import io.freshet.source.SourceReader;

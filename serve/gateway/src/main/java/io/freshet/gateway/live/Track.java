@@ -1,11 +1,11 @@
 package io.freshet.gateway.live;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.core.row.RowBatch;
 import io.freshet.expr.Expr;
 import io.freshet.mirror.Subscription;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.read.Wanted;
 import java.util.List;
 import java.util.Set;

@@ -1,5 +1,7 @@
 package io.freshet.gateway.live;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Check;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
@@ -16,8 +18,6 @@ import io.freshet.mirror.Subscription;
 import io.freshet.mirror.SubscriptionRequest;
 import io.freshet.mirror.Update;
 import io.freshet.mirror.ViewRows;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.ViewDef;
 import io.freshet.plan.read.Wanted;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -1,10 +1,10 @@
 package io.freshet.gateway.monitor;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.ViewDef;
 import io.freshet.controller.load.HotKey;
 import io.freshet.controller.load.RunLoad;
 import io.freshet.gateway.system.ViewState;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.ViewDef;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;

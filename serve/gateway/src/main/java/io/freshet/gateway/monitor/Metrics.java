@@ -1,9 +1,9 @@
 package io.freshet.gateway.monitor;
 
+import io.freshet.catalog.Property;
 import io.freshet.controller.load.HotKey;
 import io.freshet.gateway.system.SinkState;
 import io.freshet.gateway.system.ViewState;
-import io.freshet.plan.Property;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.roll.Vitals;

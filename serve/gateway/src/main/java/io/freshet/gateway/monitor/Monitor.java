@@ -1,5 +1,6 @@
 package io.freshet.gateway.monitor;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.controller.load.RunLoad;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
@@ -7,7 +8,6 @@ import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.system.SinkState;
 import io.freshet.gateway.system.ViewState;
-import io.freshet.plan.Catalog;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.roll.Heard;

@@ -1,10 +1,10 @@
 package io.freshet.gateway.monitor;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.controller.load.HotKey;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.system.SinkState;
 import io.freshet.gateway.system.ViewState;
-import io.freshet.plan.Catalog;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

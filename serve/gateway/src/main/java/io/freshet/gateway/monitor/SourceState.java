@@ -1,8 +1,8 @@
 package io.freshet.gateway.monitor;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.connect.api.SourceStatus;
 import io.freshet.gateway.auth.User;
-import io.freshet.plan.Catalog;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.roll.Heard;
 import java.util.List;

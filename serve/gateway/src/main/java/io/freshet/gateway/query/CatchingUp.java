@@ -1,12 +1,12 @@
 package io.freshet.gateway.query;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Moment;
 import io.freshet.expr.Exprs;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
-import io.freshet.plan.ViewDef;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 

@@ -1,5 +1,7 @@
 package io.freshet.gateway.query;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.ViewDef;
 import io.freshet.dataflow.OneShot;
 import io.freshet.dataflow.optimize.ScanSize;
 import io.freshet.expr.Expr;
@@ -7,12 +9,10 @@ import io.freshet.expr.Exprs;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.gateway.async.Job;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnUse;
 import io.freshet.plan.Plan;
 import io.freshet.plan.Pushdown;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import io.freshet.plan.Write;
 import io.freshet.plan.read.Conditions;
 import io.freshet.plan.read.KeyLink;

@@ -1,11 +1,11 @@
 package io.freshet.gateway.query;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Exprs;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.TableDef;
 import io.freshet.source.Operation;
 import java.util.ArrayList;

@@ -1,5 +1,8 @@
 package io.freshet.gateway.query;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.FollowedTables;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
@@ -16,13 +19,10 @@ import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.rows.RowCursor;
 import io.freshet.mirror.contents.ErrorRows;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.FollowedTables;
 import io.freshet.plan.Plan;
 import io.freshet.plan.Provenance;
 import io.freshet.plan.SortKey;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.source.Operation;

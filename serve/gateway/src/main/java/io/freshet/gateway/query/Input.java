@@ -1,13 +1,13 @@
 package io.freshet.gateway.query;
 
+import io.freshet.catalog.DeclaredTables;
+import io.freshet.catalog.ViewDef;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.eval.Evaluator;
-import io.freshet.plan.DeclaredTables;
 import io.freshet.plan.SortKey;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import io.freshet.plan.read.Wanted;
 import io.freshet.source.Operation;
 import java.util.BitSet;

@@ -1,5 +1,8 @@
 package io.freshet.gateway.query;
 
+import io.freshet.catalog.FollowedTables;
+import io.freshet.catalog.Premise;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Check;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
@@ -21,10 +24,7 @@ import io.freshet.gateway.rows.ComputedRows;
 import io.freshet.gateway.rows.RowSource;
 import io.freshet.gateway.rows.Rows;
 import io.freshet.mirror.ViewRows;
-import io.freshet.plan.FollowedTables;
-import io.freshet.plan.Premise;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import io.freshet.plan.read.Conditions;
 import io.freshet.plan.read.Wanted;
 import io.freshet.source.Operation;

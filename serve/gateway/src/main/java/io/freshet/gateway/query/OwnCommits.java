@@ -1,7 +1,7 @@
 package io.freshet.gateway.query;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.core.Frontier;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.TableDef;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;

@@ -1,5 +1,6 @@
 package io.freshet.gateway.query;
 
+import io.freshet.catalog.Premise;
 import io.freshet.core.Moment;
 import io.freshet.expr.Datum;
 import io.freshet.expr.eval.Bindings;
@@ -9,7 +10,6 @@ import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.rows.RowSource;
 import io.freshet.gateway.rows.Rows;
 import io.freshet.plan.Plan;
-import io.freshet.plan.Premise;
 import io.freshet.runtime.Env;
 import java.util.List;
 import java.util.Objects;

@@ -1,8 +1,8 @@
 package io.freshet.gateway.query;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.TableDef;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,5 +1,6 @@
 package io.freshet.gateway.query;
 
+import io.freshet.catalog.DeclaredTables;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
@@ -16,7 +17,6 @@ import io.freshet.gateway.cluster.ReplicaRows;
 import io.freshet.gateway.rows.Beginning;
 import io.freshet.gateway.rows.RowSource;
 import io.freshet.gateway.rows.Rows;
-import io.freshet.plan.DeclaredTables;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.read.Conditions;
 import io.freshet.runtime.Timer;

@@ -1,5 +1,9 @@
 package io.freshet.gateway.query;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.Premise;
+import io.freshet.catalog.SourceDef;
+import io.freshet.catalog.ViewDef;
 import io.freshet.connect.api.SourceStatus;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
@@ -10,11 +14,7 @@ import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.mirror.Pin;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.Premise;
-import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;

@@ -1,5 +1,7 @@
 package io.freshet.gateway.query;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.ViewDef;
 import io.freshet.controller.load.RunLoad;
 import io.freshet.controller.load.ViewLoad;
 import io.freshet.controller.protocol.Profiling;
@@ -8,9 +10,7 @@ import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.OperatorProfile;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.net.CallClient;
 import io.freshet.runtime.net.Outcome;
 import java.time.Duration;

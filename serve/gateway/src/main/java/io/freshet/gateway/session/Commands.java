@@ -1,5 +1,7 @@
 package io.freshet.gateway.session;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.QualifiedName;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
@@ -16,9 +18,7 @@ import io.freshet.gateway.settings.Settings;
 import io.freshet.gateway.transaction.Transactions;
 import io.freshet.gateway.wire.Backend.TransactionStatus;
 import io.freshet.gateway.wire.Formats;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.QualifiedName;
 import io.freshet.sql.ast.Command;
 import io.freshet.sql.ast.Command.TransactionModes;
 import io.freshet.sql.ast.Name;

@@ -1,9 +1,9 @@
 package io.freshet.gateway.session;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeDetail;
 import io.freshet.gateway.wire.Backend;
-import io.freshet.plan.Catalog;
 import io.freshet.sql.bind.EnumParameters;
 import java.lang.ref.WeakReference;
 import java.util.HashMap;

@@ -1,6 +1,5 @@
 package io.freshet.gateway.session;
 
-import io.freshet.catalogs.EnumNamesakes;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
@@ -18,6 +17,7 @@ import io.freshet.gateway.wire.Backend;
 import io.freshet.gateway.wire.Backend.Signal;
 import io.freshet.gateway.wire.Formats;
 import io.freshet.gateway.wire.Frontend;
+import io.freshet.pgcatalog.EnumNamesakes;
 import io.freshet.plan.ColumnDef;
 import io.freshet.sql.ast.Command;
 import java.util.ArrayList;

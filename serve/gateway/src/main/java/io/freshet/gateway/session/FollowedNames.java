@@ -1,5 +1,11 @@
 package io.freshet.gateway.session;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.ServerUrl;
+import io.freshet.catalog.SourceDef;
+import io.freshet.catalog.access.Revocation;
+import io.freshet.catalog.access.RoleChange;
 import io.freshet.connect.api.SourceStatus;
 import io.freshet.connect.api.UsedNames;
 import io.freshet.connect.api.UsedNames.Verdict;
@@ -15,14 +21,8 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.statement.Planned;
 import io.freshet.gateway.transaction.ClosingSwitches;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.ServerUrl;
-import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.access.Revocation;
-import io.freshet.plan.access.RoleChange;
 import io.freshet.sql.bound.Bound;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,12 +1,12 @@
 package io.freshet.gateway.session;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.ViewDef;
 import io.freshet.sql.bound.Bound;
 import java.time.Duration;
 import java.util.List;

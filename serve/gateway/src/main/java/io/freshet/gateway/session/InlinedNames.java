@@ -1,12 +1,12 @@
 package io.freshet.gateway.session;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.Premise;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.statement.Planned;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.Premise;
 import io.freshet.sql.bound.Lookups;
 import java.util.concurrent.CompletableFuture;
 

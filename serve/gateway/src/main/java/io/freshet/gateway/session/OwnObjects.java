@@ -1,13 +1,13 @@
 package io.freshet.gateway.session;
 
-import io.freshet.catalogs.EnumNamesakes;
-import io.freshet.catalogs.Sheet;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.activity.Activity;
 import io.freshet.gateway.activity.SessionDirectory;
 import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.system.Caller;
 import io.freshet.gateway.wire.Formats;
+import io.freshet.pgcatalog.EnumNamesakes;
+import io.freshet.pgcatalog.Sheet;
 import io.freshet.sql.rel.Lists;
 import java.util.Optional;
 

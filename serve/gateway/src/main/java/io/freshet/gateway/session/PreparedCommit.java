@@ -1,5 +1,6 @@
 package io.freshet.gateway.session;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.core.Check;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
@@ -9,7 +10,6 @@ import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.limit.Pace;
 import io.freshet.gateway.transaction.Refusals;
 import io.freshet.gateway.wire.Frontend;
-import io.freshet.plan.Catalog;
 import io.freshet.runtime.Timer;
 import io.freshet.source.Operation;
 import io.freshet.source.TransactionResult;

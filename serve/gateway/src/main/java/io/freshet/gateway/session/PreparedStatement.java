@@ -1,10 +1,10 @@
 package io.freshet.gateway.session;
 
-import io.freshet.catalogs.EnumNamesakes;
 import io.freshet.expr.SqlType;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.statement.Shape;
+import io.freshet.pgcatalog.EnumNamesakes;
 import io.freshet.sql.ast.Command;
 import io.freshet.sql.ast.Statement;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.freshet.gateway.session;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.core.Check;
 import io.freshet.core.SqlException;
 import io.freshet.core.row.Allowance;
@@ -14,7 +15,6 @@ import io.freshet.gateway.statement.Statements;
 import io.freshet.gateway.transaction.Transaction;
 import io.freshet.gateway.wire.Backend;
 import io.freshet.gateway.wire.Frontend;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.Write;
 import io.freshet.source.Operation;
 import io.freshet.source.TransactionResult.Effect;

@@ -1,5 +1,6 @@
 package io.freshet.gateway.session;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
@@ -9,7 +10,6 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.statement.Planned;
 import io.freshet.gateway.statement.Shape;
-import io.freshet.plan.Catalog;
 import io.freshet.sql.Sql;
 import io.freshet.sql.ast.Command;
 import io.freshet.sql.bind.EnumParameters;

@@ -1,5 +1,7 @@
 package io.freshet.gateway.session;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
@@ -41,10 +43,8 @@ import io.freshet.gateway.system.SystemCatalog;
 import io.freshet.gateway.system.SystemFunctions;
 import io.freshet.gateway.transaction.Transaction;
 import io.freshet.gateway.wire.Formats;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.Plan;
-import io.freshet.plan.ViewDef;
 import io.freshet.sql.bound.Bound;
 import java.util.ArrayList;
 import java.util.List;

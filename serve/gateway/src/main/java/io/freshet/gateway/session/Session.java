@@ -1,5 +1,6 @@
 package io.freshet.gateway.session;
 
+import io.freshet.catalog.NameSearch;
 import io.freshet.consensus.client.Requester;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
@@ -17,7 +18,6 @@ import io.freshet.gateway.system.Caller;
 import io.freshet.gateway.transaction.Transactions;
 import io.freshet.gateway.wire.Backend;
 import io.freshet.gateway.wire.Backend.TransactionStatus;
-import io.freshet.plan.NameSearch;
 import io.freshet.runtime.Timer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,5 @@
 package io.freshet.gateway.session;
 
-import io.freshet.catalogs.EnumNamesakes;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
@@ -15,6 +14,7 @@ import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.statement.Statements;
 import io.freshet.gateway.wire.Backend;
 import io.freshet.gateway.wire.Formats;
+import io.freshet.pgcatalog.EnumNamesakes;
 import io.freshet.sql.Sql;
 import io.freshet.sql.ast.Template;
 import java.util.ArrayList;

@@ -1,12 +1,12 @@
 package io.freshet.gateway.session;
 
-import io.freshet.connect.sinks.SinkAdmin;
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.SinkDef;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Job;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.SinkDef;
+import io.freshet.sinks.run.SinkAdmin;
 import io.freshet.sql.bound.Bound;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;

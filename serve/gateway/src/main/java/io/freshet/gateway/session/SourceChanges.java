@@ -1,5 +1,9 @@
 package io.freshet.gateway.session;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.SourceDef;
+import io.freshet.catalog.SourceOption;
 import io.freshet.connect.api.Connectors;
 import io.freshet.connect.api.GivenOptions;
 import io.freshet.connect.api.SourceAdmin;
@@ -10,10 +14,6 @@ import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.transaction.Definitions;
 import io.freshet.gateway.transaction.Transaction;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.SourceDef;
-import io.freshet.plan.SourceOption;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.config.Role;
 import io.freshet.sql.ast.SourceStatement;

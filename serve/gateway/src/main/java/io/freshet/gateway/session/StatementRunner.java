@@ -1,6 +1,7 @@
 package io.freshet.gateway.session;
 
-import io.freshet.catalogs.EnumNamesakes;
+import io.freshet.catalog.Premise;
+import io.freshet.catalog.ViewDef;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.eval.Bindings;
@@ -14,10 +15,9 @@ import io.freshet.gateway.transaction.Transaction;
 import io.freshet.gateway.wire.Backend;
 import io.freshet.gateway.wire.Formats;
 import io.freshet.gateway.wire.RowEncoder;
+import io.freshet.pgcatalog.EnumNamesakes;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.Premise;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import io.freshet.sql.ast.Command;
 import io.freshet.sql.bind.FailingConstants;
 import io.freshet.sql.bound.Bound;

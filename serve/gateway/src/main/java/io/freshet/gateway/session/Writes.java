@@ -1,5 +1,8 @@
 package io.freshet.gateway.session;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.Property;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
@@ -20,9 +23,6 @@ import io.freshet.gateway.transaction.SourceWork;
 import io.freshet.gateway.transaction.Transaction;
 import io.freshet.gateway.wire.Backend;
 import io.freshet.gateway.wire.Formats;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.Property;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Write;
 import io.freshet.source.Operation;

@@ -1,5 +1,8 @@
 package io.freshet.gateway.session;
 
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.SourceDef;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.SqlException;
 import io.freshet.expr.Expr;
 import io.freshet.expr.resolve.Zoning;
@@ -9,10 +12,7 @@ import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.settings.Setting;
 import io.freshet.gateway.statement.CachedStatement;
-import io.freshet.plan.CatalogChange;
 import io.freshet.plan.Plan;
-import io.freshet.plan.SourceDef;
-import io.freshet.plan.ViewDef;
 import io.freshet.sql.bound.Bound;
 import java.time.Duration;
 import java.time.ZoneOffset;

@@ -1,13 +1,13 @@
 package io.freshet.gateway.settings;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.Property;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.PostgresCatalog;
 import io.freshet.expr.value.SessionZones;
 import io.freshet.gateway.limit.Claim;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.Property;
 import io.freshet.source.Prepare;
 import java.time.Duration;
 import java.util.EnumMap;

@@ -1,6 +1,6 @@
 package io.freshet.gateway.statement;
 
-import io.freshet.plan.Catalog;
+import io.freshet.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.freshet.gateway.statement;
 
+import io.freshet.catalog.ViewDef;
+import io.freshet.catalog.access.Need;
+import io.freshet.catalog.access.Privilege;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.plan.Plan;
-import io.freshet.plan.ViewDef;
 import io.freshet.plan.Write;
-import io.freshet.plan.access.Need;
-import io.freshet.plan.access.Privilege;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Lookups;
 import io.freshet.sql.bound.Prepared;

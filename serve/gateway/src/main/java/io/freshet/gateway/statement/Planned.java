@@ -1,12 +1,12 @@
 package io.freshet.gateway.statement;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.ViewDef;
+import io.freshet.catalog.access.Need;
 import io.freshet.core.Check;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.query.CompiledQuery;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.ViewDef;
-import io.freshet.plan.access.Need;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Prepared;
 import io.freshet.sql.bound.SessionCall;

@@ -1,6 +1,6 @@
 package io.freshet.gateway.statement;
 
-import io.freshet.plan.Catalog;
+import io.freshet.catalog.Catalog;
 import io.freshet.sql.Sql;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Environment;

@@ -1,5 +1,6 @@
 package io.freshet.gateway.statement;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.core.Heap;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -10,7 +11,6 @@ import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Meters;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.gateway.transaction.Transaction;
-import io.freshet.plan.Catalog;
 import io.freshet.sql.Sql;
 import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.bound.Environment;

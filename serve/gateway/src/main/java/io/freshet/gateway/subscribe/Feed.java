@@ -1,5 +1,7 @@
 package io.freshet.gateway.subscribe;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Check;
 import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
@@ -16,9 +18,7 @@ import io.freshet.gateway.limit.SharedClaim;
 import io.freshet.mirror.Mirror;
 import io.freshet.mirror.Subscription;
 import io.freshet.mirror.Update;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Stage;
 import io.freshet.runtime.Timer;
 import java.time.Duration;

@@ -1,5 +1,7 @@
 package io.freshet.gateway.subscribe;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
 import io.freshet.expr.Expr;
@@ -7,9 +9,7 @@ import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.live.LiveQuery;
 import io.freshet.gateway.live.LiveRequest;
 import io.freshet.mirror.SubscriptionRequest;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.Plan;
-import io.freshet.plan.ViewDef;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

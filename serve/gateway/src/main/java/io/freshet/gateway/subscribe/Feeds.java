@@ -1,5 +1,6 @@
 package io.freshet.gateway.subscribe;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.core.SqlException;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
@@ -8,7 +9,6 @@ import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.live.LiveQueries;
 import io.freshet.mirror.Subscription;
 import io.freshet.mirror.Update;
-import io.freshet.plan.Catalog;
 import io.freshet.runtime.Env;
 import java.time.Duration;
 import java.util.LinkedHashSet;

@@ -1,9 +1,9 @@
 package io.freshet.gateway.subscribe;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Moment;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
-import io.freshet.plan.ViewDef;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

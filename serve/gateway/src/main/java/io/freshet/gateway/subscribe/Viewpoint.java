@@ -2,6 +2,7 @@ package io.freshet.gateway.subscribe;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.Hashing;
@@ -17,7 +18,6 @@ import io.freshet.expr.value.EarlierZones;
 import io.freshet.gateway.statement.Planned;
 import io.freshet.gateway.system.ClaimFunctions;
 import io.freshet.gateway.system.SystemFunctions;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.Plan;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.SessionCall;

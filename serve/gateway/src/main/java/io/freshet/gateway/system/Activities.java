@@ -1,8 +1,6 @@
 package io.freshet.gateway.system;
 
-import io.freshet.catalogs.Image;
-import io.freshet.catalogs.Oids;
-import io.freshet.catalogs.Sheet;
+import io.freshet.catalog.Catalog;
 import io.freshet.core.row.RowBatch;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
@@ -14,7 +12,9 @@ import io.freshet.gateway.activity.AdvisoryLocks;
 import io.freshet.gateway.activity.SessionDirectory;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
-import io.freshet.plan.Catalog;
+import io.freshet.pgcatalog.Image;
+import io.freshet.pgcatalog.Oids;
+import io.freshet.pgcatalog.Sheet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,8 @@
 package io.freshet.gateway.system;
 
-import io.freshet.catalogs.Sheet;
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogObject;
+import io.freshet.catalog.Replacements;
 import io.freshet.core.SqlException;
 import io.freshet.gateway.activity.Activity;
 import io.freshet.gateway.activity.SessionDirectory;
@@ -8,9 +10,7 @@ import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.gateway.transaction.Transaction;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogObject;
-import io.freshet.plan.Replacements;
+import io.freshet.pgcatalog.Sheet;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;

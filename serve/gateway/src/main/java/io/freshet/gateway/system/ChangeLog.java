@@ -1,5 +1,6 @@
 package io.freshet.gateway.system;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -15,7 +16,6 @@ import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.cluster.ReplicaRows;
 import io.freshet.gateway.rows.Concatenation;
 import io.freshet.gateway.rows.RowSource;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.JsonRows;
 import io.freshet.plan.Padding;

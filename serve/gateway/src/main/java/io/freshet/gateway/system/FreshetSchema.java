@@ -4,11 +4,11 @@ import static io.freshet.expr.SqlType.BOOLEAN;
 import static io.freshet.expr.SqlType.INT8;
 import static io.freshet.expr.SqlType.TEXT;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.DeclaredTables;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.gateway.async.Job;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.DeclaredTables;
 import io.freshet.sql.print.Export;
 import io.freshet.sql.print.QueryText;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.freshet.gateway.system;
 
-import io.freshet.catalogs.Sheet;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -12,6 +11,7 @@ import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.settings.Setting;
+import io.freshet.pgcatalog.Sheet;
 import io.freshet.runtime.Env;
 import java.time.Duration;
 import java.util.List;

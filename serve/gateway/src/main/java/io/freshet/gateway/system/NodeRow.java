@@ -6,12 +6,12 @@ import static io.freshet.expr.SqlType.INT4;
 import static io.freshet.expr.SqlType.INT8;
 import static io.freshet.expr.SqlType.TEXT;
 
+import io.freshet.catalog.access.Roles;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
-import io.freshet.plan.access.Roles;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.roll.Heard;

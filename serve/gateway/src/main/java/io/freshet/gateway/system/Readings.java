@@ -1,9 +1,9 @@
 package io.freshet.gateway.system;
 
-import io.freshet.catalogs.Image;
-import io.freshet.catalogs.Search;
+import io.freshet.catalog.Catalog;
 import io.freshet.gateway.async.Job;
-import io.freshet.plan.Catalog;
+import io.freshet.pgcatalog.Image;
+import io.freshet.pgcatalog.Search;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package io.freshet.gateway.system;
 
-import io.freshet.catalogs.Sheet;
 import io.freshet.core.SqlException;
 import io.freshet.core.row.RowBatch;
 import io.freshet.expr.SqlType;
@@ -12,6 +11,7 @@ import io.freshet.expr.value.Times;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.settings.Setting;
 import io.freshet.gateway.settings.Settings;
+import io.freshet.pgcatalog.Sheet;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;

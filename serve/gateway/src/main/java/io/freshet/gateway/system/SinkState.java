@@ -1,5 +1,8 @@
 package io.freshet.gateway.system;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.SinkDef;
+import io.freshet.catalog.ViewDef;
 import io.freshet.connect.api.Confidential;
 import io.freshet.controller.protocol.SinkStatus;
 import io.freshet.core.Moment;
@@ -7,9 +10,6 @@ import io.freshet.expr.SqlType;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.SinkDef;
-import io.freshet.plan.ViewDef;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -1,13 +1,13 @@
 package io.freshet.gateway.system;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.SourceDef;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.gateway.async.Job;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.SourceDef;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,13 +1,13 @@
 package io.freshet.gateway.system;
 
+import io.freshet.capture.log.CaptureClient;
+import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.SourceStatus;
-import io.freshet.connect.capture.log.CaptureClient;
 import io.freshet.core.Frontier;
 import io.freshet.expr.SqlType;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
-import io.freshet.plan.SourceDef;
 import io.freshet.source.SourceProbe;
 import java.util.List;
 import java.util.Optional;

@@ -1,10 +1,6 @@
 package io.freshet.gateway.system;
 
-import io.freshet.catalogs.CatalogFunctions;
-import io.freshet.catalogs.Image;
-import io.freshet.catalogs.Listings;
-import io.freshet.catalogs.Oids;
-import io.freshet.catalogs.SystemTables;
+import io.freshet.catalog.Catalog;
 import io.freshet.core.row.RowBatch;
 import io.freshet.expr.CatalogTypes;
 import io.freshet.expr.PostgresCatalog;
@@ -12,7 +8,11 @@ import io.freshet.expr.SqlType;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.query.SystemRows;
 import io.freshet.gateway.rows.RowSource;
-import io.freshet.plan.Catalog;
+import io.freshet.pgcatalog.CatalogFunctions;
+import io.freshet.pgcatalog.Image;
+import io.freshet.pgcatalog.Listings;
+import io.freshet.pgcatalog.Oids;
+import io.freshet.pgcatalog.SystemTables;
 import io.freshet.plan.ColumnDef;
 import io.freshet.sql.bound.SystemObjects;
 import java.util.BitSet;

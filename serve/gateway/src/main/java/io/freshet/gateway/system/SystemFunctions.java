@@ -6,8 +6,6 @@ import static io.freshet.expr.SqlType.INT4;
 import static io.freshet.expr.SqlType.NAME;
 import static io.freshet.expr.SqlType.TEXT;
 
-import io.freshet.catalogs.CatalogFunctions;
-import io.freshet.catalogs.Sheet;
 import io.freshet.core.Check;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -19,6 +17,8 @@ import io.freshet.expr.function.HostedCalls;
 import io.freshet.expr.value.Times;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.settings.Setting;
+import io.freshet.pgcatalog.CatalogFunctions;
+import io.freshet.pgcatalog.Sheet;
 import io.freshet.sql.bound.SessionCall;
 import io.freshet.sql.bound.SystemObjects.SessionFunction;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package io.freshet.gateway.system;
 
-import io.freshet.catalogs.Sheet;
+import io.freshet.catalog.Catalog;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.expr.Datum;
@@ -8,7 +8,7 @@ import io.freshet.expr.SqlType;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.rows.RowSource;
-import io.freshet.plan.Catalog;
+import io.freshet.pgcatalog.Sheet;
 import io.freshet.plan.ColumnDef;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -1,6 +1,5 @@
 package io.freshet.gateway.system;
 
-import io.freshet.catalogs.Sheet;
 import io.freshet.consensus.write.Fate;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.SqlException;
@@ -8,6 +7,7 @@ import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.gateway.transaction.TransactionFates;
+import io.freshet.pgcatalog.Sheet;
 import java.util.List;
 
 /** The functions that give a transaction an id, and tell what became of one. */

@@ -1,12 +1,12 @@
 package io.freshet.gateway.system;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.ViewDef;
 import io.freshet.controller.load.ViewLoad;
 import io.freshet.core.Moment;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.ViewDef;
 import io.freshet.store.ViewStatus;
 import java.util.Collection;
 import java.util.List;

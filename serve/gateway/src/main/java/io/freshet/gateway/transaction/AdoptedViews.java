@@ -1,14 +1,14 @@
 package io.freshet.gateway.transaction;
 
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.KeptViews;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.query.CatchingUp;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.KeptViews;
-import io.freshet.plan.ViewDef;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

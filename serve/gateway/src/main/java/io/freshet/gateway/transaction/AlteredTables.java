@@ -1,5 +1,6 @@
 package io.freshet.gateway.transaction;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
@@ -7,7 +8,6 @@ import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.TableDef;
 import io.freshet.source.Operation;
 import java.util.LinkedHashMap;

@@ -1,11 +1,11 @@
 package io.freshet.gateway.transaction;
 
+import io.freshet.catalog.Replacements;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
-import io.freshet.plan.Replacements;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;

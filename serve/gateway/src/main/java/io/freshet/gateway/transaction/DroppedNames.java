@@ -1,7 +1,7 @@
 package io.freshet.gateway.transaction;
 
-import io.freshet.plan.CatalogObject;
-import io.freshet.plan.ObjectKind;
+import io.freshet.catalog.CatalogObject;
+import io.freshet.catalog.ObjectKind;
 import io.freshet.sql.ast.Access;
 import io.freshet.sql.ast.Name;
 import io.freshet.sql.ast.ObjectStatement;

@@ -1,16 +1,16 @@
 package io.freshet.gateway.transaction;
 
-import io.freshet.connect.sinks.Endings.Ending;
-import io.freshet.connect.sinks.UnfinishedRuns;
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.Property.UnfinishedRun;
+import io.freshet.catalog.SinkDef;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.cluster.Cluster;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.Property.UnfinishedRun;
-import io.freshet.plan.SinkDef;
+import io.freshet.sinks.run.Endings.Ending;
+import io.freshet.sinks.run.UnfinishedRuns;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

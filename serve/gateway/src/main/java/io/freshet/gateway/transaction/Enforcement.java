@@ -1,16 +1,16 @@
 package io.freshet.gateway.transaction;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.Premise;
+import io.freshet.catalog.access.RoleChange;
+import io.freshet.catalog.access.Roles;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.Premise;
-import io.freshet.plan.access.RoleChange;
-import io.freshet.plan.access.Roles;
 import io.freshet.sql.bound.Bound;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.freshet.gateway.transaction;
 
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.InlinedDef;
-import io.freshet.plan.Premise;
-import io.freshet.plan.ViewDef;
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.InlinedDef;
+import io.freshet.catalog.Premise;
+import io.freshet.catalog.ViewDef;
 import io.freshet.sql.bind.Replanner;
 import java.util.ArrayList;
 import java.util.List;

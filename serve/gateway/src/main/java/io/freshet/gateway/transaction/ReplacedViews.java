@@ -1,5 +1,10 @@
 package io.freshet.gateway.transaction;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.Premise;
+import io.freshet.catalog.Replacements;
+import io.freshet.catalog.ViewDef;
 import io.freshet.consensus.client.LeaderWriter;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
@@ -9,11 +14,6 @@ import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.statement.Statements;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.Premise;
-import io.freshet.plan.Replacements;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Timer;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,5 +1,9 @@
 package io.freshet.gateway.transaction;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.Premise;
+import io.freshet.catalog.ViewDef;
 import io.freshet.consensus.write.Fate;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.Check;
@@ -23,11 +27,7 @@ import io.freshet.gateway.query.SerialReads;
 import io.freshet.gateway.query.Snapshot;
 import io.freshet.gateway.settings.Setting;
 import io.freshet.gateway.settings.Settings;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.Premise;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import io.freshet.source.Operation;
 import io.freshet.source.TransactionResult;
 import io.freshet.sql.ast.Command.TransactionModes;

@@ -1,5 +1,6 @@
 package io.freshet.gateway.transaction;
 
+import io.freshet.catalog.Replacements;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -16,7 +17,6 @@ import io.freshet.gateway.query.Snapshot;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.gateway.wire.Backend;
 import io.freshet.gateway.wire.Backend.TransactionStatus;
-import io.freshet.plan.Replacements;
 import io.freshet.sql.ast.Command.TransactionModes;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -3,9 +3,9 @@ package io.freshet.gateway.auth;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.access.ScramVerifier;
 import io.freshet.core.SqlException;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.access.ScramVerifier;
 import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -2,10 +2,10 @@ package io.freshet.gateway.limit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.ClusterVersion;
 import io.freshet.core.Versions;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.ViewDef;
 import io.freshet.sql.Sql;
 import io.freshet.sql.bind.Replanner;
 import io.freshet.sql.bound.Bound;

@@ -2,8 +2,8 @@ package io.freshet.gateway.statement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.gateway.cluster.Meters;
-import io.freshet.plan.Catalog;
 import io.freshet.sql.Sql;
 import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.bound.Environment;

@@ -2,10 +2,10 @@ package io.freshet.gateway.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.Property.UnfinishedRun;
-import io.freshet.plan.SinkDef;
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.Property.UnfinishedRun;
+import io.freshet.catalog.SinkDef;
 import io.freshet.sql.Sql;
 import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.bound.Bound;

@@ -1,5 +1,6 @@
 package io.freshet.e2e.differential;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
@@ -18,7 +19,6 @@ import io.freshet.plan.Plan;
 import io.freshet.plan.Pushdown;
 import io.freshet.plan.SortKey;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import io.freshet.sql.Sql;
 import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.ast.Statement;

@@ -1,15 +1,15 @@
 package io.freshet.e2e.differential;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.row.RowBatch;
 import io.freshet.expr.Datum;
 import io.freshet.expr.value.ValueType;
 import io.freshet.gateway.system.SystemCatalog;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import io.freshet.sql.Sql;
 import io.freshet.sql.ast.Command;
 import io.freshet.sql.ast.Parsed;

@@ -2,11 +2,11 @@ package io.freshet.e2e.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.dataflow.Dataflow;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -1,5 +1,7 @@
 package io.freshet.e2e.differential;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.SqlException;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.storage.ScratchFile;
@@ -17,11 +19,9 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.expr.value.ValueType;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.Plan;
 import io.freshet.plan.Pushdown;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import io.freshet.sim.SimScratchFile;
 import io.freshet.sql.rel.Lists;
 import java.nio.ByteBuffer;

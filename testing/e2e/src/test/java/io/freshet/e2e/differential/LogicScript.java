@@ -1,9 +1,9 @@
 package io.freshet.e2e.differential;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.SqlException;
 import io.freshet.dataflow.Dataflow;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import io.freshet.sql.rel.Lists;
 import java.sql.SQLException;
 import java.util.ArrayList;

@@ -2,12 +2,12 @@ package io.freshet.e2e.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.row.RowBatch;
 import io.freshet.dataflow.Limits;
 import io.freshet.dataflow.OneShot;
 import io.freshet.plan.Plan;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;

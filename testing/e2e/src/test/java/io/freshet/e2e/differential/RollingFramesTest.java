@@ -2,9 +2,9 @@ package io.freshet.e2e.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.plan.CatalogChange;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.ViewDef;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import io.freshet.servers.PostgresServer;
 import io.freshet.sql.Sql;
 import io.freshet.sql.bound.Bound;

@@ -1,11 +1,11 @@
 package io.freshet.e2e.differential;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.dataflow.Limits;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import io.freshet.sql.rel.Lists;
 import java.sql.SQLException;
 import java.time.Duration;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.bench.wire.Endpoint;
+import io.freshet.catalog.access.ScramVerifier;
 import io.freshet.cli.cluster.Layout;
 import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
-import io.freshet.plan.access.ScramVerifier;
 import io.freshet.postgres.server.Slot;
 import io.freshet.servers.Relay;
 import java.io.IOException;

@@ -4,10 +4,10 @@ import static io.freshet.e2e.postgres.Following.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.catalog.ServerUrl;
 import io.freshet.connect.api.Chunk;
 import io.freshet.connect.api.Observation;
 import io.freshet.connect.api.Part;
-import io.freshet.plan.ServerUrl;
 import io.freshet.postgres.copy.ChunkReaders;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.feed.Schema;

@@ -1,5 +1,6 @@
 package io.freshet.e2e.scale;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.core.Frontier;
 import io.freshet.expr.Exprs;
@@ -8,7 +9,6 @@ import io.freshet.mirror.Subscription;
 import io.freshet.mirror.SubscriptionRequest;
 import io.freshet.mirror.Update;
 import io.freshet.mirror.forward.ForwardingMirror;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.source.Operation;
 import io.freshet.source.SourceWriter;

@@ -1,10 +1,10 @@
 package io.freshet.e2e.scale;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.ViewDef;
 import io.freshet.dataflow.Dataflow;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import io.freshet.source.Operation;
 import io.freshet.sql.Sql;
 import io.freshet.sql.bound.Bound;

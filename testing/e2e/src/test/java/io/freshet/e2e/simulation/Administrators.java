@@ -2,8 +2,8 @@ package io.freshet.e2e.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.e2e.simulation.SqlClient.Answer;
-import io.freshet.plan.Catalog;
 import io.freshet.sim.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;

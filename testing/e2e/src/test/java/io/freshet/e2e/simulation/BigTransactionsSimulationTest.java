@@ -2,12 +2,12 @@ package io.freshet.e2e.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.e2e.simulation.Shippers.Bulk;
 import io.freshet.expr.Exprs;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;

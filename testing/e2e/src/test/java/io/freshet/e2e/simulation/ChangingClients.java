@@ -2,6 +2,9 @@ package io.freshet.e2e.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.Replacements;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
@@ -12,9 +15,6 @@ import io.freshet.mirror.Subscription;
 import io.freshet.mirror.SubscriptionRequest;
 import io.freshet.mirror.Update;
 import io.freshet.mirror.ViewRows;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.Replacements;
 import io.freshet.plan.TableDef;
 import java.time.Duration;
 import java.util.EnumSet;

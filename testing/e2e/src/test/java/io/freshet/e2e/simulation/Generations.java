@@ -2,10 +2,10 @@ package io.freshet.e2e.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
 import io.freshet.sql.Sql;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Environment;

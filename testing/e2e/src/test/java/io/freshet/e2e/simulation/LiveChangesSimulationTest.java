@@ -2,8 +2,8 @@ package io.freshet.e2e.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.controller.client.ControllerClient;
-import io.freshet.plan.Catalog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;

@@ -5,7 +5,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.plan.Catalog;
+import io.freshet.catalog.Catalog;
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.Simulation;
 import io.freshet.source.SourceWriter;

@@ -4,9 +4,9 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.controller.load.RunLoad;
 import io.freshet.gateway.limit.SlowedTables;
-import io.freshet.plan.Catalog;
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.SimNode;
 import io.freshet.sim.Simulation;

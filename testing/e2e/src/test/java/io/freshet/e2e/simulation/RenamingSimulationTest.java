@@ -2,9 +2,9 @@ package io.freshet.e2e.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.Replacements;
 import io.freshet.gateway.cluster.ViewRenewal;
 import io.freshet.gateway.statement.Statements;
-import io.freshet.plan.Replacements;
 import io.freshet.sim.Simulation;
 import java.math.BigDecimal;
 import java.time.Duration;

@@ -4,13 +4,13 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.cluster.ViewRenewal;
 import io.freshet.gateway.statement.Statements;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.Simulation;
 import java.time.Duration;

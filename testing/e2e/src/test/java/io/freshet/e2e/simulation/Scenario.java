@@ -2,6 +2,9 @@ package io.freshet.e2e.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.ViewDef;
 import io.freshet.controller.ControllerNode;
 import io.freshet.controller.load.RunLoad;
 import io.freshet.core.Frontier;
@@ -10,9 +13,6 @@ import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.mirror.ViewRows;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.ViewDef;
 import io.freshet.plan.Write;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;

@@ -2,6 +2,8 @@ package io.freshet.e2e.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
@@ -14,8 +16,6 @@ import io.freshet.mirror.Subscription;
 import io.freshet.mirror.SubscriptionRequest;
 import io.freshet.mirror.Update;
 import io.freshet.mirror.ViewRows;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.source.Operation;
 import io.freshet.source.SourceWriter;

@@ -1,8 +1,7 @@
 package io.freshet.e2e.simulation;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.connect.api.Connectors;
-import io.freshet.connect.sinks.Endings;
-import io.freshet.connect.sinks.SinkAdmin;
 import io.freshet.gateway.activity.SessionDirectory;
 import io.freshet.gateway.auth.Users;
 import io.freshet.gateway.cluster.Cluster;
@@ -12,11 +11,12 @@ import io.freshet.gateway.limit.Throttle;
 import io.freshet.gateway.live.LiveQueries;
 import io.freshet.gateway.session.SqlServer;
 import io.freshet.gateway.subscribe.Feeds;
-import io.freshet.plan.Catalog;
 import io.freshet.postgres.PostgresConnector;
 import io.freshet.runtime.Env;
 import io.freshet.sim.Simulation;
 import io.freshet.sinks.RealTargets;
+import io.freshet.sinks.run.Endings;
+import io.freshet.sinks.run.SinkAdmin;
 import io.freshet.source.SourceWitnesses;
 import java.util.ArrayList;
 import java.util.Comparator;

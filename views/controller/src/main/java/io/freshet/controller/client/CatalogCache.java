@@ -1,11 +1,11 @@
 package io.freshet.controller.client;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.access.ScramVerifier;
 import io.freshet.controller.protocol.CatalogPieces;
 import io.freshet.core.Heap;
 import io.freshet.core.codec.Codec;
 import io.freshet.core.codec.CodecException;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.access.ScramVerifier;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.disk.DiskException;

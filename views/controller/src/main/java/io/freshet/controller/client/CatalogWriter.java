@@ -1,5 +1,6 @@
 package io.freshet.controller.client;
 
+import io.freshet.catalog.CatalogChange;
 import io.freshet.consensus.client.LeaderWriter;
 import io.freshet.consensus.client.WriteRequest;
 import io.freshet.consensus.write.Stamp;
@@ -8,7 +9,6 @@ import io.freshet.controller.protocol.CatalogWrites;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.core.codec.Codec;
-import io.freshet.plan.CatalogChange;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.runtime.config.Role;

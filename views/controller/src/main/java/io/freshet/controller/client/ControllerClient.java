@@ -1,5 +1,9 @@
 package io.freshet.controller.client;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.CatalogEntry;
+import io.freshet.catalog.ViewDef;
 import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.client.LeaderClient;
 import io.freshet.consensus.client.LeaderLink;
@@ -16,10 +20,6 @@ import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.CatalogEntry;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.Role;

@@ -1,12 +1,12 @@
 package io.freshet.controller.client;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.controller.protocol.Watch;
 import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import java.time.Instant;
 import java.util.OptionalLong;

@@ -1,8 +1,8 @@
 package io.freshet.controller.placement;
 
-import io.freshet.plan.Catalog;
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.ViewDef;
 import io.freshet.plan.Plan;
-import io.freshet.plan.ViewDef;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -1,8 +1,8 @@
 package io.freshet.controller.placement;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.controller.load.RunLoad;
 import io.freshet.controller.placement.RangeReport.Phase;
-import io.freshet.plan.Catalog;
 import io.freshet.runtime.config.ShardMap;
 import io.freshet.store.ViewRef;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package io.freshet.controller.placement;
 
+import io.freshet.catalog.FollowedTables;
+import io.freshet.catalog.ViewDef;
 import io.freshet.controller.moments.MomentLog;
 import io.freshet.controller.placement.Group.Member;
 import io.freshet.controller.placement.RunFactory.Shortage;
 import io.freshet.core.Moment;
-import io.freshet.plan.FollowedTables;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.ShardMap;
 import java.time.Duration;

@@ -1,5 +1,6 @@
 package io.freshet.controller.placement;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.controller.load.Capacity;
 import io.freshet.controller.load.HotKey;
 import io.freshet.controller.load.RangeLoad;
@@ -7,7 +8,6 @@ import io.freshet.controller.load.ViewLoad;
 import io.freshet.controller.placement.Group.Member;
 import io.freshet.core.Moment;
 import io.freshet.plan.Plan;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.config.ShardMap;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,7 +1,7 @@
 package io.freshet.controller.placement;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.controller.load.Capacity;
-import io.freshet.plan.Catalog;
 import io.freshet.runtime.config.ClusterConfig;
 import java.util.HashMap;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.freshet.controller.protocol;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogEntry;
 import io.freshet.core.codec.Codec;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogEntry;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;

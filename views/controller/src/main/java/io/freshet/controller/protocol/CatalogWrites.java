@@ -1,11 +1,11 @@
 package io.freshet.controller.protocol;
 
+import io.freshet.catalog.CatalogChange;
 import io.freshet.consensus.client.LeaderWriter;
 import io.freshet.consensus.write.Stamp;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.SqlError;
 import io.freshet.core.codec.Tag;
-import io.freshet.plan.CatalogChange;
 import io.freshet.runtime.net.Protocol;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.freshet.controller.protocol;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.codec.Codec;
-import io.freshet.plan.ViewDef;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,11 +1,11 @@
 package io.freshet.controller.protocol;
 
+import io.freshet.catalog.CatalogDelta;
 import io.freshet.consensus.Bookmark;
 import io.freshet.core.Frontier;
 import io.freshet.core.codec.Codec;
 import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
-import io.freshet.plan.CatalogDelta;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.net.Protocol;
 import java.util.List;

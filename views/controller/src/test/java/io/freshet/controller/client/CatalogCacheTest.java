@@ -2,7 +2,7 @@ package io.freshet.controller.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.plan.Catalog;
+import io.freshet.catalog.Catalog;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.sim.SimClusters;
 import io.freshet.sim.SimDisk;

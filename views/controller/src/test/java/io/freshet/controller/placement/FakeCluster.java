@@ -1,5 +1,8 @@
 package io.freshet.controller.placement;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.ViewDef;
 import io.freshet.controller.Definitions;
 import io.freshet.controller.load.Capacity;
 import io.freshet.controller.load.HotKey;
@@ -9,12 +12,9 @@ import io.freshet.controller.moments.MomentLog;
 import io.freshet.controller.placement.RangeReport.Phase;
 import io.freshet.core.Frontier;
 import io.freshet.expr.SqlType;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.Plan;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.NodeSpec;

@@ -2,9 +2,9 @@ package io.freshet.controller.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Frontier;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.ViewDef;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 

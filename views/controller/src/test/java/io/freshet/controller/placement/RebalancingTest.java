@@ -3,9 +3,9 @@ package io.freshet.controller.placement;
 import static io.freshet.controller.placement.FakeCluster.TICKS_A_SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.controller.load.Capacity;
 import io.freshet.controller.load.HotKey;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.config.NodeSpec;
 import java.util.List;
 import java.util.Map;

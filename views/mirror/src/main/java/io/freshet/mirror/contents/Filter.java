@@ -1,5 +1,6 @@
 package io.freshet.mirror.contents;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.SqlException;
 import io.freshet.core.row.Allowance;
 import io.freshet.core.row.RowBatch;
@@ -14,7 +15,6 @@ import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.mirror.runs.RowSink;
 import io.freshet.plan.RowFilter;
-import io.freshet.plan.ViewDef;
 import io.freshet.plan.read.Conditions;
 import io.freshet.plan.read.Region;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.freshet.mirror.contents;
 
+import io.freshet.catalog.IndexDef;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.SqlError;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.expr.Expr;
 import io.freshet.mirror.runs.Run;
-import io.freshet.plan.IndexDef;
-import io.freshet.plan.ViewDef;
 import io.freshet.plan.read.Access;
 import io.freshet.plan.read.AccessPath;
 import io.freshet.plan.read.Indexes;

@@ -1,10 +1,10 @@
 package io.freshet.mirror.contents;
 
+import io.freshet.catalog.IndexDef;
+import io.freshet.catalog.ViewDef;
 import io.freshet.expr.SqlType;
 import io.freshet.mirror.runs.IndexKey;
 import io.freshet.mirror.runs.Run;
-import io.freshet.plan.IndexDef;
-import io.freshet.plan.ViewDef;
 import io.freshet.plan.read.AccessPath;
 import io.freshet.plan.read.Indexes;
 import io.freshet.runtime.Env;

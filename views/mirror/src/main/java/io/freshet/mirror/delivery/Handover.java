@@ -1,12 +1,12 @@
 package io.freshet.mirror.delivery;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Frontier;
 import io.freshet.mirror.contents.Changes;
 import io.freshet.mirror.contents.Filter;
 import io.freshet.mirror.contents.Query;
 import io.freshet.mirror.follow.FollowedView;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.ViewDef;
 
 /**
  * The rows that a subscriber has from a definition that is being replaced. It is sent the successor's rows less these.

@@ -1,5 +1,7 @@
 package io.freshet.mirror.delivery;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
@@ -15,8 +17,6 @@ import io.freshet.mirror.follow.FollowedView;
 import io.freshet.mirror.follow.Past;
 import io.freshet.mirror.follow.Request;
 import io.freshet.mirror.follow.ShardFeed;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.store.ViewRef;

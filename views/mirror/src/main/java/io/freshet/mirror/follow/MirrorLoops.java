@@ -1,6 +1,6 @@
 package io.freshet.mirror.follow;
 
-import io.freshet.plan.Catalog;
+import io.freshet.catalog.Catalog;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.ShardMap;

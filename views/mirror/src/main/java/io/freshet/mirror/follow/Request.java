@@ -1,9 +1,9 @@
 package io.freshet.mirror.follow;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
-import io.freshet.plan.Catalog;
 
 /** A read or the start of a subscription, waiting at its view. */
 public interface Request {

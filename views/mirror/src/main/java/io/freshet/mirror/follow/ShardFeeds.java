@@ -1,7 +1,7 @@
 package io.freshet.mirror.follow;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.core.Check;
-import io.freshet.plan.Catalog;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ShardMap;
 import io.freshet.store.ViewRef;

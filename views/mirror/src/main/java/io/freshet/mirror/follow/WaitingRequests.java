@@ -1,8 +1,8 @@
 package io.freshet.mirror.follow;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
-import io.freshet.plan.Catalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;

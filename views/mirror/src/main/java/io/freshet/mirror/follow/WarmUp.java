@@ -1,11 +1,11 @@
 package io.freshet.mirror.follow;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.expr.SqlType;
 import io.freshet.mirror.contents.KeyColumns;
-import io.freshet.plan.Catalog;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.CallClient;

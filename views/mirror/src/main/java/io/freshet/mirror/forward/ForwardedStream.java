@@ -1,13 +1,13 @@
 package io.freshet.mirror.forward;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Moment;
 import io.freshet.expr.Expr;
 import io.freshet.mirror.SubscriptionRequest;
 import io.freshet.mirror.SubscriptionRequest.Steps;
 import io.freshet.mirror.Update;
 import io.freshet.mirror.delivery.Mailbox;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.ViewDef;
 import io.freshet.store.ViewRef;
 import java.time.Duration;
 import java.util.HashMap;

@@ -1,5 +1,7 @@
 package io.freshet.mirror.forward;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
@@ -13,8 +15,6 @@ import io.freshet.mirror.SubscriptionRequest;
 import io.freshet.mirror.ViewRows;
 import io.freshet.mirror.contents.ViewContents;
 import io.freshet.mirror.follow.Owners;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.ViewDef;
 import io.freshet.plan.read.Wanted;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.Role;

@@ -1,9 +1,9 @@
 package io.freshet.mirror.forward;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Frontier;
 import io.freshet.expr.Expr;
 import io.freshet.mirror.Mirror;
-import io.freshet.plan.ViewDef;
 import io.freshet.plan.read.Wanted;
 import io.freshet.runtime.Env;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;

@@ -1,7 +1,7 @@
 package io.freshet.mirror.forward;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.mirror.LoopMirror;
-import io.freshet.plan.Catalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

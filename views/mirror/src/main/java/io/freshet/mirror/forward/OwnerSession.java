@@ -1,9 +1,9 @@
 package io.freshet.mirror.forward;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.SqlException;
 import io.freshet.mirror.Pin;
 import io.freshet.mirror.ViewRows;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.net.Link;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;

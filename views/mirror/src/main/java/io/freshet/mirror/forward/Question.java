@@ -1,7 +1,7 @@
 package io.freshet.mirror.forward;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.SqlException;
-import io.freshet.plan.ViewDef;
 import io.freshet.store.ViewRef;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

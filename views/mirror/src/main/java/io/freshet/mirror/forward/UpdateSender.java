@@ -1,12 +1,12 @@
 package io.freshet.mirror.forward;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
 import io.freshet.core.row.RowBatch;
 import io.freshet.mirror.SubscriptionRequest;
 import io.freshet.mirror.Update;
 import io.freshet.mirror.delivery.Subscriber;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.net.Link;
 import io.freshet.store.rows.Batches;

@@ -1,5 +1,6 @@
 package io.freshet.mirror.benchmark;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Hashing;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
@@ -9,7 +10,6 @@ import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.Plan;
-import io.freshet.plan.ViewDef;
 import java.util.List;
 import java.util.stream.IntStream;
 

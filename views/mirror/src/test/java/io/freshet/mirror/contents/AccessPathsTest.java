@@ -2,6 +2,8 @@ package io.freshet.mirror.contents;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.IndexDef;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.SqlException;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowFormat;
@@ -17,10 +19,8 @@ import io.freshet.expr.value.ArrayValues;
 import io.freshet.expr.value.ValueOrder;
 import io.freshet.expr.value.ValueType;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.IndexDef;
 import io.freshet.plan.Plan;
 import io.freshet.plan.SortKey;
-import io.freshet.plan.ViewDef;
 import io.freshet.plan.read.AccessPath;
 import io.freshet.plan.read.Conditions;
 import io.freshet.plan.read.Wanted;

@@ -2,6 +2,8 @@ package io.freshet.mirror.contents;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.IndexDef;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -15,9 +17,7 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.value.ValueType;
 import io.freshet.mirror.runs.Run;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.IndexDef;
 import io.freshet.plan.Plan;
-import io.freshet.plan.ViewDef;
 import io.freshet.plan.read.AccessPath;
 import io.freshet.runtime.Env;
 import io.freshet.sim.SimClusters;

@@ -2,6 +2,7 @@ package io.freshet.mirror.follow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.row.RowBatch;
@@ -13,7 +14,6 @@ import io.freshet.mirror.contents.KeyColumns;
 import io.freshet.mirror.contents.RunMemory;
 import io.freshet.mirror.contents.ViewContents;
 import io.freshet.plan.Plan;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.sim.SimClusters;
 import io.freshet.sim.Simulation;

@@ -3,6 +3,8 @@ package io.freshet.e2e.simulation.capture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.SourceDef;
+import io.freshet.catalog.SourceOption;
 import io.freshet.connect.api.Change;
 import io.freshet.connect.api.Chunk;
 import io.freshet.connect.api.ChunkRows;
@@ -15,8 +17,6 @@ import io.freshet.connect.api.ProbeReadings;
 import io.freshet.connect.api.RecentLog;
 import io.freshet.connect.api.Standing;
 import io.freshet.core.row.RowBuilder;
-import io.freshet.plan.SourceDef;
-import io.freshet.plan.SourceOption;
 import io.freshet.sim.Simulation;
 import io.freshet.source.log.RowBlock;
 import java.time.Duration;

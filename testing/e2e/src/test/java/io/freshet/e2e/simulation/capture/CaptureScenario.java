@@ -2,10 +2,13 @@ package io.freshet.e2e.simulation.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.capture.CaptureNode;
+import io.freshet.capture.CaptureProbes;
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.Connector;
 import io.freshet.connect.api.Connectors;
-import io.freshet.connect.capture.CaptureNode;
-import io.freshet.connect.capture.CaptureProbes;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.controller.ControllerNode;
 import io.freshet.controller.client.ControllerClient;
@@ -15,9 +18,6 @@ import io.freshet.core.Moment;
 import io.freshet.expr.Exprs;
 import io.freshet.mirror.Mirror;
 import io.freshet.mirror.forward.ForwardingMirror;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.SourceDef;
 import io.freshet.postgres.probe.FirstReadings;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;

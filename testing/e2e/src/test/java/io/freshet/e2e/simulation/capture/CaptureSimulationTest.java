@@ -3,8 +3,8 @@ package io.freshet.e2e.simulation.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.SourceDef;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.SourceDef;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.SimNode;

@@ -1,7 +1,7 @@
 package io.freshet.e2e.simulation.capture;
 
+import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.Chunk;
-import io.freshet.plan.SourceDef;
 import io.freshet.postgres.server.PostgresSourceOptions;
 import io.freshet.postgres.server.Timeline;
 import io.freshet.sim.Simulation;

@@ -2,6 +2,7 @@ package io.freshet.e2e.simulation.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.connect.api.Change;
 import io.freshet.connect.api.Chunk;
 import io.freshet.connect.api.ChunkRows;
@@ -16,7 +17,6 @@ import io.freshet.connect.api.Stall;
 import io.freshet.connect.api.Standing;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
-import io.freshet.plan.Catalog;
 import io.freshet.postgres.server.Mark;
 import io.freshet.postgres.server.Timeline;
 import io.freshet.source.log.RowBlock;

@@ -1,5 +1,7 @@
 package io.freshet.e2e.simulation.capture;
 
+import io.freshet.catalog.ServerUrl;
+import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.CaptureLog;
 import io.freshet.connect.api.Connection;
 import io.freshet.connect.api.Connector;
@@ -9,8 +11,6 @@ import io.freshet.connect.api.Origin;
 import io.freshet.connect.api.ProbeReadings;
 import io.freshet.connect.api.SourceStatus;
 import io.freshet.connect.api.Standing;
-import io.freshet.plan.ServerUrl;
-import io.freshet.plan.SourceDef;
 import io.freshet.postgres.probe.FirstReadings;
 import io.freshet.postgres.probe.PostgresProbe;
 import io.freshet.postgres.probe.PrimaryReadings;

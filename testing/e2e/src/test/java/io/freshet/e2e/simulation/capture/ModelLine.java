@@ -1,6 +1,6 @@
 package io.freshet.e2e.simulation.capture;
 
-import io.freshet.plan.ServerUrl;
+import io.freshet.catalog.ServerUrl;
 import io.freshet.postgres.probe.Line;
 import io.freshet.postgres.server.Timeline;
 import io.freshet.postgres.server.Visibility;

@@ -3,6 +3,8 @@ package io.freshet.e2e.simulation.capture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.CaptureLog;
 import io.freshet.connect.api.Connection;
 import io.freshet.connect.api.Connector;
@@ -22,8 +24,6 @@ import io.freshet.connect.api.TwoReadings;
 import io.freshet.core.codec.Codec;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
-import io.freshet.plan.Catalog;
-import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
 import io.freshet.sim.Simulation;
 import io.freshet.source.SourceProbe;

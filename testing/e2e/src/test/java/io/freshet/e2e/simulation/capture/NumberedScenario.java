@@ -2,10 +2,10 @@ package io.freshet.e2e.simulation.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.CatalogChange;
 import io.freshet.core.Frontier;
 import io.freshet.expr.Exprs;
 import io.freshet.mirror.ViewRows;
-import io.freshet.plan.CatalogChange;
 import io.freshet.sim.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;

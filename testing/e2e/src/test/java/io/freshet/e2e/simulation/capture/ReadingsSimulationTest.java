@@ -2,15 +2,15 @@ package io.freshet.e2e.simulation.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.capture.CaptureNode;
+import io.freshet.capture.CaptureProbes;
+import io.freshet.capture.log.CaptureClient;
+import io.freshet.catalog.CatalogChange;
 import io.freshet.connect.api.Connectors;
 import io.freshet.connect.api.SourceStatus;
-import io.freshet.connect.capture.CaptureNode;
-import io.freshet.connect.capture.CaptureProbes;
-import io.freshet.connect.capture.log.CaptureClient;
 import io.freshet.controller.ControllerNode;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.core.Frontier;
-import io.freshet.plan.CatalogChange;
 import io.freshet.postgres.probe.FirstReadings;
 import io.freshet.postgres.probe.PrimaryReadings;
 import io.freshet.postgres.server.PostgresSourceOptions;

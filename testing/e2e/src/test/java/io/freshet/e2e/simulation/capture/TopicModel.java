@@ -2,6 +2,8 @@ package io.freshet.e2e.simulation.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.SourceDef;
+import io.freshet.catalog.SourceOption;
 import io.freshet.connect.api.Chunk;
 import io.freshet.connect.api.Edits;
 import io.freshet.connect.api.Observation;
@@ -9,8 +11,6 @@ import io.freshet.connect.api.ProbeReadings;
 import io.freshet.connect.api.RecentLog;
 import io.freshet.connect.api.Standing;
 import io.freshet.core.row.RowBuilder;
-import io.freshet.plan.SourceDef;
-import io.freshet.plan.SourceOption;
 import io.freshet.sim.Simulation;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,0 +1,732 @@
+package io.freshet.catalog;
+
+import io.freshet.core.Frontier;
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.core.codec.Tag;
+import io.freshet.plan.Plan;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The views that are being replaced, as part of a {@link Catalog}.
+ *
+ * <ol>
+ *   <li>A <em>request</em> gets a <em>draft</em>, and so does every view that depends on it. Drafts are computed and stored
+ *       like any view, but have no name.
+ *   <li>When the drafts of one {@link #switches switch} are current, it is <em>closing</em>: the stores stop showing the old
+ *       definitions.
+ *   <li>Once they all have, the drafts take the names, from the next moment on. So no old definition was shown after that
+ *       moment, and no new one before it.
+ *   <li>The old definitions are <em>retired</em>: computed a little longer, for transactions and subscribers that began
+ *       before the switch.
+ * </ol>
+ *
+ * <p>A switch that may yet be given up must be all that is left of its transaction. So one that does more than replace views
+ * closes its switch in the very change that commits it. To spare readers the fill, it first <em>prepares</em> the same requests:
+ * their drafts are computed, but never close, and the commit takes them over.
+ *
+ * <p>A view whose table is being copied afresh would go wrong with its next step, and its draft can't be filled yet. So it is
+ * <em>frozen</em> until its switch: the stores go on showing it, and take no more steps of it.
+ */
+public final class Replacements {
+    /** The detail of a conflict that lasts for as long as a new definition fills. */
+    public static final String AFTER_THE_SWITCH = "Run it again once the replacement has ended.";
+
+    /** The refusal of a change that would disturb a switch which is closing. It may be made once that has ended. */
+    public static final SqlError BEING_REPLACED = new SqlError(
+            SqlState.SERIALIZATION_FAILURE, "could not serialize access because a view is being replaced just now");
+
+    /** How prepared requests end if another transaction commits first in their switch. They may be made again. */
+    public static final SqlError OUTRUN =
+            CatalogEdit.changedMeanwhile("a view in the same switch").error();
+
+    /** How requests end that are given up with another transaction's. */
+    public static final SqlError BYSTANDER = new SqlError(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not serialize access because another replacement in the same switch was given up");
+
+    /** For a transaction that would see or use another's pending definitions. */
+    public static final SqlError ENTANGLED = new SqlError(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not serialize access because another session's replacement in the same switch has not taken over");
+
+    /** Far more than can end while a gateway waits to hear of one, or repeats its request. */
+    private static final int KEPT_ENDINGS = 256;
+
+    private final ViewNames named;
+    private final List<Request> requests = new ArrayList<>();
+    private final SortedSet<Long> frozen = new TreeSet<>();
+    private final SortedSet<Long> closing = new TreeSet<>();
+    private final List<Ending> endings = new ArrayList<>();
+    private final RetiredViews retired = new RetiredViews();
+    private ViewNames drafts = new ViewNames(List.of());
+
+    /**
+     * A definition that was asked for. Those of one {@code batch} came from one transaction. A renewal is a batch of its own.
+     *
+     * @param tied whether it is given up with any other of its batch. Earlier releases stored nothing, which is false.
+     * @param forced true if no statement asked for it, and its view can't go on as it was
+     * @param stage null unless its transaction does more than replace views
+     */
+    public record Request(
+            ViewDef view,
+            long batch,
+            @Nullable Boolean tied,
+            @Nullable Boolean forced,
+            @Nullable Stage stage) {
+        Request at(Stage next) {
+            return new Request(view, batch, true, forced, next);
+        }
+
+        boolean precedesCommit() {
+            return stage == Stage.PREPARING || stage == Stage.PREPARED;
+        }
+    }
+
+    /** How far a transaction is that does more than replace views. */
+    public enum Stage {
+        /** It waits for its drafts, and has committed nothing. */
+        @Tag(1)
+        PREPARING,
+        /** They are current. */
+        @Tag(2)
+        PREPARED,
+        /** All else that it did has taken effect, and its switch is closing. */
+        @Tag(3)
+        COMMITTED
+    }
+
+    /** How a request ended: with a switch, or else with the error. */
+    public record Ending(long request, @Nullable SqlError error) {}
+
+    Replacements(ViewNames named) {
+        this.named = named;
+    }
+
+    void load(CatalogEntry entry) {
+        switch (entry) {
+            case CatalogEntry.Request(Request request) -> requests.add(request);
+            case CatalogEntry.View draft when draft.stage() == CatalogEntry.Kind.DRAFT -> drafts.put(draft.view());
+            case CatalogEntry.View other -> retired.addLast(other.view());
+            case CatalogEntry.Frozen(long view) -> frozen.add(view);
+            case CatalogEntry.Closing(long draft) -> closing.add(draft);
+            default -> endings.add(((CatalogEntry.Ending) entry).ending());
+        }
+    }
+
+    void save(Consumer<CatalogEntry> entries) {
+        requests.forEach(request -> entries.accept(new CatalogEntry.Request(request)));
+        drafts().forEach(view -> entries.accept(new CatalogEntry.View(CatalogEntry.Kind.DRAFT, view)));
+        frozen.forEach(view -> entries.accept(new CatalogEntry.Frozen(view)));
+        closing.forEach(draft -> entries.accept(new CatalogEntry.Closing(draft)));
+        retired().forEach(view -> entries.accept(new CatalogEntry.View(CatalogEntry.Kind.RETIRED, view)));
+        endings.forEach(ending -> entries.accept(new CatalogEntry.Ending(ending)));
+    }
+
+    public Collection<ViewDef> drafts() {
+        return drafts.all();
+    }
+
+    public Optional<ViewDef> draftOf(ViewDef view) {
+        return Optional.ofNullable(drafts.ofRelation(view.relation()));
+    }
+
+    public List<ViewDef> retired() {
+        return retired.all();
+    }
+
+    public boolean isRetired(long id) {
+        return retired.withId(id) != null;
+    }
+
+    public boolean isClosing(ViewDef draft) {
+        return closing.contains(draft.id());
+    }
+
+    /** The ids of the definitions that the stores must no longer show as their views' latest. */
+    public List<Long> closed() {
+        Stream<ViewDef> replaced = named.all().stream()
+                .filter(view -> draftOf(view).filter(this::isClosing).isPresent());
+        return Stream.concat(replaced, retired().stream()).map(ViewDef::id).toList();
+    }
+
+    /** The ids of the definitions that must take no more steps. */
+    public List<Long> frozen() {
+        return List.copyOf(frozen);
+    }
+
+    public boolean isFrozen(long id) {
+        return frozen.contains(id);
+    }
+
+    /** Whether the draft is sure to take its name, since the view that has it can't go on. */
+    public boolean isInevitable(ViewDef draft) {
+        return isClosing(draft) || replacesFrozen(draft);
+    }
+
+    /** Whether the view is sure to get other columns, because PostgreSQL has changed those that it reads. */
+    public boolean isAboutToChange(ViewDef view) {
+        return draftOf(view)
+                .filter(draft ->
+                        !draft.hasColumnsOf(view) && (replacesFrozen(draft) || (isClosing(draft) && isForced(draft))))
+                .isPresent();
+    }
+
+    private boolean isForced(ViewDef draft) {
+        return requestFor(draft).filter(own -> own.forced != null).isPresent();
+    }
+
+    public boolean isPending(long request) {
+        return requests.stream().anyMatch(pending -> pending.view.id() == request);
+    }
+
+    /** The pending requests at this stage. */
+    public List<ViewDef> requestedAt(Stage stage) {
+        return requests.stream()
+                .filter(request -> request.stage == stage)
+                .map(Request::view)
+                .toList();
+    }
+
+    /** Whether these drafts are current, and only wait for a transaction to commit. */
+    public boolean awaitsCommit(List<ViewDef> members) {
+        List<Request> early =
+                requestsOf(members).filter(Request::precedesCommit).toList();
+        return !early.isEmpty() && early.stream().allMatch(request -> request.stage == Stage.PREPARED);
+    }
+
+    /** The pending requests whose transactions have otherwise taken effect.  */
+    public List<ViewDef> committed() {
+        return closing.isEmpty() ? List.of() : requestedAt(Stage.COMMITTED);
+    }
+
+    /** Fails with 40001 while a committed transaction's views have yet to take on this edition of a plain view or function. */
+    public void requireSwitchedTo(long edition) {
+        if (committed().stream().anyMatch(view -> view.words().editions().contains(edition))) {
+            throw BEING_REPLACED.toException();
+        }
+    }
+
+    /** Whether the rest of a transaction that replaces this definition has taken effect. */
+    public boolean isLeftBehind(ViewDef view) {
+        List<ViewDef> committed = committed();
+        return !committed.isEmpty()
+                && named.withId(view.id()) != null
+                && switchesOf(committed).stream()
+                        .flatMap(List::stream)
+                        .anyMatch(draft -> draft.relation() == view.relation());
+    }
+
+    /** How a request ended, if it did so recently. */
+    public Optional<Ending> ending(long request) {
+        return endings.stream().filter(ending -> ending.request == request).findFirst();
+    }
+
+    /** The drafts, in sets that must take their names together: they read each other, as they will be or as they are, or were asked for together. */
+    public List<List<ViewDef>> switches() {
+        Map<Long, Long> batches = new HashMap<>();
+        requests.forEach(request -> batches.putIfAbsent(request.view.relation(), request.batch));
+        Map<Long, Long> firstOfBatch = new HashMap<>();
+        // Each draft points toward the one that stands for its set.
+        Map<Long, Long> parents = new HashMap<>();
+        drafts().forEach(draft -> parents.put(draft.id(), draft.id()));
+        for (ViewDef draft : drafts()) {
+            Set<Long> linked = draft.plan().scannedIds();
+            // Or the definition that it replaces would go on over an input that has been retired.
+            for (Plan.ViewScan scan : named.require(draft.scan()).plan().find(Plan.ViewScan.class)) {
+                Optional.ofNullable(drafts.ofRelation(scan.relation())).ifPresent(input -> linked.add(input.id()));
+            }
+            Long batch = batches.get(draft.relation());
+            if (batch != null) {
+                linked.add(firstOfBatch.computeIfAbsent(batch, _ -> draft.id()));
+            }
+            linked.stream()
+                    .filter(parents::containsKey)
+                    .forEach(other -> parents.put(root(parents, draft.id()), root(parents, other)));
+        }
+        Map<Long, List<ViewDef>> switches = new LinkedHashMap<>();
+        drafts().forEach(draft -> switches.computeIfAbsent(root(parents, draft.id()), _ -> new ArrayList<>())
+                .add(draft));
+        return List.copyOf(switches.values());
+    }
+
+    /** The switches that any of these requests is pending in. */
+    List<List<ViewDef>> switchesOf(Collection<ViewDef> own) {
+        Set<Long> relations = relationsOf(pendingOf(own));
+        return switches().stream()
+                .filter(members -> members.stream().anyMatch(draft -> relations.contains(draft.relation())))
+                .toList();
+    }
+
+    /** Whether other requests than these are pending in their switches. */
+    public boolean isShared(Collection<ViewDef> own) {
+        Set<Long> others = relationsOf(requested());
+        others.removeAll(relationsOf(pendingOf(own)));
+        return !others.isEmpty()
+                && switchesOf(own).stream().flatMap(List::stream).anyMatch(draft -> others.contains(draft.relation()));
+    }
+
+    private List<ViewDef> pendingOf(Collection<ViewDef> own) {
+        return own.stream().filter(request -> isPending(request.id())).toList();
+    }
+
+    private static Set<Long> relationsOf(List<ViewDef> views) {
+        return views.stream().map(ViewDef::relation).collect(Collectors.toCollection(HashSet::new));
+    }
+
+    /** The definitions that have been asked for, and have yet to switch. */
+    public List<ViewDef> requested() {
+        return requests.stream().map(Request::view).toList();
+    }
+
+    List<ViewDef> requestsReading(long id) {
+        return requests.stream()
+                .map(Request::view)
+                .filter(view -> view.plan().reads(id))
+                .toList();
+    }
+
+    @Nullable
+    ViewDef unnamed(long id) {
+        ViewDef draft = drafts.withId(id);
+        return draft != null ? draft : retired.withId(id);
+    }
+
+    void request(ViewDef view, long batch) {
+        if (isPending(view.id()) || ending(view.id()).isPresent()) {
+            return;
+        }
+        ViewDef current = named.ofRelation(view.relation());
+        if (current == null) {
+            throw CatalogEdit.missing(view.name());
+        }
+        end(earlier -> earlier.view.relation() == view.relation() && earlier.batch == batch, null);
+        if (requestFor(view)
+                        .filter(rival ->
+                                rival.stage == null && !rival.view.sql().equals(view.sql()))
+                        .isPresent()
+                && isTakenAlong(view, current, batch)) {
+            throw beingReplaced(view);
+        }
+        overtake(view, "replaced again");
+        requests.add(newRequest(view, batch, null));
+        if (view.isPlannedAs(current)) {
+            end(request -> request.view.id() == view.id(), null);
+            // It needs no new rows, but its labels may have been renamed.
+            named.update(current.withMeanings(view.meanings()));
+        }
+    }
+
+    /** Whether it has the present query, and is planned again only for something else that its transaction replaces. */
+    private boolean isTakenAlong(ViewDef view, ViewDef current, long batch) {
+        Set<Long> inputs = inputsOf(view).collect(Collectors.toSet());
+        return view.isWrittenAs(current)
+                && !view.isPlannedAs(current)
+                && (!view.words().editions().equals(current.words().editions())
+                        || requests.stream()
+                                .anyMatch(own -> own.batch == batch && inputs.contains(own.view.relation())));
+    }
+
+    /** The refusal of a statement that would overtake a view's pending replacement without naming the view. */
+    public static SqlException beingReplaced(ViewDef view) {
+        return new SqlError(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "could not serialize access because materialized view " + view.name() + " is being replaced",
+                        AFTER_THE_SWITCH)
+                .toException();
+    }
+
+    /**
+     * Freezes the views that these definitions replace, or starts to close them at once, since they would be wrong from now on. Whatever
+     * else was being replaced is given up, if the change concerns it.
+     *
+     * @param change its definitions include one for each view that is frozen, if there are any
+     */
+    void force(String source, CatalogChange.FollowTables change, long batch, FollowedTables tables) {
+        Predicate<ViewDef> awaitsCopy = tables::awaitsCopy;
+        List<ViewDef> views =
+                change.views().stream().map(CatalogChange.Replanned::view).toList();
+        boolean freezes = change.lost() != null;
+        Set<Long> entangled = entangledWith(views);
+        Predicate<ViewDef> isConcerned = change.apart() == null
+                ? view -> view.sources().contains(source)
+                : view -> entangled.contains(view.relation())
+                        || (view.sources().contains(source)
+                                && (tables.isStale(view.plan())
+                                        || tables.isStale(view.guardedPlan())
+                                        || tables.hasOtherConventions(view)));
+        for (List<ViewDef> members : switches()) {
+            if (members.stream().anyMatch(this::replacesFrozen)
+                    ? !views.isEmpty()
+                    : members.stream()
+                            .anyMatch(draft ->
+                                    isConcerned.test(draft) || isConcerned.test(named.require(draft.scan())))) {
+                SqlException conflict = CatalogEdit.changedMeanwhile("source " + source);
+                if (members.stream().anyMatch(this::isClosing)) {
+                    throw conflict;
+                }
+                giveUp(members, conflict.error());
+            }
+        }
+        for (ViewDef view : views) {
+            boolean alone = change.apart() != null && (awaitsCopy.test(view) || replacesFrozen(view));
+            requests.add(newRequest(view, alone ? -view.id() : batch, freezes ? true : null));
+        }
+        drafts = Drafts.derive(named, new ViewNames(requested()), drafts, batch);
+        Set<Long> forced = relationsOf(views);
+        switches().stream()
+                .filter(members -> members.stream().anyMatch(draft -> forced.contains(draft.relation())))
+                .forEach(members -> freezeOrClose(members, view -> freezes && tables.cannotStep(view)));
+    }
+
+    /** The relations whose drafts would share a switch with these definitions: they, their readers, and what any of those reads. */
+    private Set<Long> entangledWith(List<ViewDef> views) {
+        List<ViewDef> all = Stream.of(views, named.all(), drafts())
+                .flatMap(Collection::stream)
+                .toList();
+        Set<Long> above = new HashSet<>(relationsOf(views));
+        for (int size = 0; size < above.size(); ) {
+            size = above.size();
+            all.stream()
+                    .filter(view -> inputsOf(view).anyMatch(above::contains))
+                    .forEach(view -> above.add(view.relation()));
+        }
+        return Stream.concat(
+                        above.stream(),
+                        all.stream()
+                                .filter(view -> above.contains(view.relation()))
+                                .flatMap(Replacements::inputsOf))
+                .collect(Collectors.toSet());
+    }
+
+    private static Stream<Long> inputsOf(ViewDef view) {
+        return view.plan().find(Plan.ViewScan.class).stream().map(Plan.ViewScan::relation);
+    }
+
+    private void freezeOrClose(List<ViewDef> members, Predicate<ViewDef> cannotStep) {
+        List<ViewDef> present =
+                members.stream().map(draft -> named.require(draft.scan())).toList();
+        if (members.stream().anyMatch(cannotStep.or(this::replacesFrozen))
+                && Stream.concat(present.stream(), members.stream())
+                        .allMatch(view -> view.failure() == null && view.isOfThisDialect())) {
+            present.forEach(view -> frozen.add(view.id()));
+        } else {
+            members.forEach(draft -> closing.add(draft.id()));
+            present.stream().filter(cannotStep).forEach(view -> frozen.add(view.id()));
+        }
+    }
+
+    /** A table that keeps its id while it is copied gets rows that no logged change accounts for, so nothing may go on stepping over it. */
+    void freezeRetired(Predicate<ViewDef> awaitsCopy) {
+        retired().stream().filter(awaitsCopy).forEach(view -> frozen.add(view.id()));
+    }
+
+    private boolean replacesFrozen(ViewDef draft) {
+        ViewDef view = named.ofRelation(draft.relation());
+        return view != null && isFrozen(view.id());
+    }
+
+    private void giveUp(List<ViewDef> members, SqlError reason) {
+        members.forEach(draft -> end(request -> request.view.relation() == draft.relation(), reason));
+    }
+
+    /** The view may have been renamed since it was planned. */
+    private Request newRequest(ViewDef view, long batch, @Nullable Boolean forced) {
+        return new Request(view.renamed(named.require(view.scan()).qualifiedName()), batch, false, forced, null);
+    }
+
+    void rename(long relation, QualifiedName name) {
+        requests.replaceAll(request -> request.view.relation() == relation
+                ? new Request(request.view.renamed(name), request.batch, request.tied, request.forced, request.stage)
+                : request);
+        drafts.rename(relation, name);
+        retired.rename(relation, name);
+    }
+
+    void tie(long batch) {
+        requests.replaceAll(request ->
+                request.batch == batch ? new Request(request.view, batch, true, null, request.stage) : request);
+    }
+
+    void prepare(long batch) {
+        requests.replaceAll(request -> request.batch == batch ? request.at(Stage.PREPARING) : request);
+    }
+
+    /**
+     * Closes the switches of a batch that has been settled. Another transaction that is only preparing in one of them must not
+     * take effect with it, and is given up.
+     */
+    void commit(long batch) {
+        List<ViewDef> own = requests.stream()
+                .filter(request -> request.batch == batch)
+                .map(Request::view)
+                .toList();
+        List<Request> rivals = switchesOf(own).stream()
+                .flatMap(this::requestsOf)
+                .filter(Request::precedesCommit)
+                .toList();
+        if (!rivals.isEmpty()) {
+            rivals.forEach(rival -> end(request -> request.batch == rival.batch, OUTRUN));
+            settle(batch);
+        }
+        switchesOf(own).forEach(members -> members.forEach(draft -> closing.add(draft.id())));
+        requests.replaceAll(request -> request.batch == batch ? request.at(Stage.COMMITTED) : request);
+    }
+
+    /** Gives up the view's request, and those that are tied to it, unless their transaction has committed. */
+    private void overtake(ViewDef view, String fate) {
+        requestFor(view).ifPresent(own -> {
+            if (own.stage == Stage.COMMITTED) {
+                throw BEING_REPLACED.toException();
+            }
+            end(
+                    request -> request.view.relation() == view.relation()
+                            || (request.batch == own.batch && Boolean.TRUE.equals(own.tied)),
+                    // Two that were run again without end would overtake each other for ever.
+                    own.precedesCommit()
+                            ? new SqlError(
+                                    SqlState.SERIALIZATION_FAILURE,
+                                    CatalogEdit.changedMeanwhile("materialized view " + view.name())
+                                            .error()
+                                            .message(),
+                                    AFTER_THE_SWITCH)
+                            : concurrent(view, fate));
+        });
+    }
+
+    /** Gives up the requests that were prepared with this one, and no others. */
+    void withdraw(long id, SqlError reason) {
+        requests.stream()
+                .filter(request -> request.view.id() == id && request.precedesCommit())
+                .findFirst()
+                .ifPresent(own -> end(request -> request.batch == own.batch, reason));
+    }
+
+    void abandon(long id, SqlError reason) {
+        for (List<ViewDef> members : switches()) {
+            ViewDef meant = members.stream()
+                    .filter(draft -> draft.id() == id
+                            || requestFor(draft)
+                                    .filter(own -> own.view.id() == id)
+                                    .isPresent())
+                    .findFirst()
+                    .orElse(null);
+            if (meant != null && members.stream().anyMatch(this::isInevitable)) {
+                members.forEach(draft -> closing.add(draft.id()));
+            } else if (meant != null) {
+                giveUpCauseOf(meant, reason);
+                if (!canAllFollow()) {
+                    giveUp(members, BYSTANDER);
+                }
+            }
+        }
+    }
+
+    /** If several transactions' requests reach a draft, the last one steps back, and the draft is tried without it. */
+    private void giveUpCauseOf(ViewDef draft, SqlError reason) {
+        Set<Long> reached = new HashSet<>(Set.of(draft.relation()));
+        if (requestFor(draft).isEmpty()) {
+            for (ViewDef each : List.copyOf(drafts()).reversed()) {
+                if (reached.contains(each.relation())) {
+                    inputsOf(each).forEach(reached::add);
+                }
+            }
+        }
+
+        List<Long> batches = requests.stream()
+                .filter(request -> reached.contains(request.view.relation()))
+                .map(Request::batch)
+                .distinct()
+                .toList();
+        if (!batches.isEmpty()) {
+            end(request -> request.batch == batches.getLast(), batches.size() == 1 ? reason : BYSTANDER);
+        }
+    }
+
+    private boolean canAllFollow() {
+        try {
+            var _ = Drafts.derive(named, new ViewNames(requested()), drafts, 0);
+            return true;
+        } catch (SqlException _) {
+            return false;
+        }
+    }
+
+    /** Closes those of these sets of drafts that are one whole switch. One that is being prepared is only noted as current. */
+    void close(List<List<Long>> meant) {
+        Map<Set<Long>, List<ViewDef>> whole = new HashMap<>();
+        switches()
+                .forEach(members -> whole.put(members.stream().map(ViewDef::id).collect(Collectors.toSet()), members));
+        for (List<Long> ids : meant) {
+            List<ViewDef> members = whole.get(new HashSet<>(ids));
+            if (members != null) {
+                Set<Long> early = requestsOf(members)
+                        .filter(Request::precedesCommit)
+                        .map(Request::batch)
+                        .collect(Collectors.toSet());
+                if (early.isEmpty()) {
+                    closing.addAll(ids);
+                } else {
+                    requests.replaceAll(
+                            request -> early.contains(request.batch) ? request.at(Stage.PREPARED) : request);
+                }
+            }
+        }
+    }
+
+    /** @param onRewritten told of each view that takes another query */
+    void complete(CatalogChange.SwitchViews change, LongConsumer onRewritten) {
+        Set<Long> replaced = new HashSet<>();
+        Set<Long> unambiguous = new HashSet<>(Objects.requireNonNullElse(change.unambiguous(), List.of()));
+        List<ViewDef> before = List.copyOf(named.all());
+        for (ViewDef draft : List.copyOf(drafts())) {
+            Frontier frontier = change.frontiers().get(draft.id());
+            if (frontier != null && closing.remove(draft.id())) {
+                ViewDef old = named.require(draft.scan());
+                replaced.add(old.id());
+                if (!draft.isWrittenAs(old)) {
+                    onRewritten.accept(old.relation());
+                }
+                promote(draft.succeeding(old, change.seq(), frontier, unambiguous.contains(draft.id())));
+            }
+        }
+        retired.add(before.stream().filter(view -> replaced.contains(view.id())).toList());
+    }
+
+    /** Gives a draft its name. */
+    void promote(ViewDef draft) {
+        named.put(draft);
+        closing.remove(draft.id());
+        drafts.remove(draft.relation());
+        end(request -> request.view.relation() == draft.relation(), null);
+    }
+
+    /**
+     * Switches to these requests as if no others had been made, and leaves those pending. It is for a preview.
+     *
+     * @throws SqlException if they can't do without the others
+     */
+    void promoteOnly(Collection<ViewDef> own, long version) {
+        ViewNames pending = new ViewNames(pendingOf(own));
+        for (ViewDef draft : Drafts.derive(named, pending, drafts, version).all()) {
+            named.put(draft);
+            if (drafts.withId(draft.id()) != null) {
+                drafts.remove(draft.relation());
+            }
+        }
+        end(request -> pending.withId(request.view.id()) != null, null);
+        // No catalog has this version, so these drafts get ids of their own.
+        drafts = Drafts.derive(named, new ViewNames(requested()), drafts, -version);
+    }
+
+    /** Lets go of all that belongs to a view that has been dropped. */
+    void dropped(ViewDef view) {
+        overtake(view, "dropped");
+        draftOf(view).ifPresent(draft -> closing.remove(draft.id()));
+        retired.forgetRelation(view.relation());
+        forgetReadersOf(view.id());
+    }
+
+    /** Forgets a retired definition, and those that read it. */
+    void forget(long id) {
+        if (isRetired(id)) {
+            retired.forgetWithReaders(id);
+        }
+    }
+
+    /** Forgets the retired definitions that read a table or view which is gone. */
+    void forgetReadersOf(long id) {
+        retired.forgetWithReaders(id);
+    }
+
+    /** Brings the drafts into line with the requests and the named views, after a batch of changes. */
+    void settle(long version) {
+        frozen.removeIf(id -> named.withId(id) == null && !isRetired(id));
+        if (requests.isEmpty() && closing.isEmpty()) {
+            drafts = new ViewNames(List.of());
+            return;
+        }
+        drafts = Drafts.derive(named, new ViewNames(requested()), drafts, version);
+        // Clients are waiting for a closing switch, so nothing may make it start again or wait for another fill.
+        boolean disturbed = closing.stream().anyMatch(id -> drafts.withId(id) == null)
+                || switches().stream()
+                        .anyMatch(members ->
+                                members.stream().map(this::isClosing).distinct().count() > 1)
+                || requests.stream()
+                        .filter(Request::precedesCommit)
+                        .anyMatch(request ->
+                                draftOf(request.view).filter(this::isClosing).isPresent());
+        if (disturbed) {
+            throw BEING_REPLACED.toException();
+        }
+        if (!frozen.isEmpty()) {
+            switches().stream()
+                    .filter(members -> members.stream().anyMatch(this::replacesFrozen))
+                    .forEach(this::settleFrozen);
+        }
+    }
+
+    /** Such a switch can't be given up, so no statement's request may join it. A new view that reads a frozen one is frozen too. */
+    private void settleFrozen(List<ViewDef> members) {
+        for (ViewDef draft : members) {
+            if (requestFor(draft).filter(own -> own.forced == null).isPresent()) {
+                throw new SqlException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "could not serialize access because materialized view " + draft.name()
+                                + " waits for a table to be copied");
+            }
+            frozen.add(named.require(draft.scan()).id());
+        }
+    }
+
+    private static long root(Map<Long, Long> parents, long id) {
+        long root = id;
+        for (long parent = parents.getOrDefault(root, root);
+                parent != root;
+                parent = parents.getOrDefault(root, root)) {
+            parents.put(root, parents.getOrDefault(parent, parent));
+            root = parent;
+        }
+        return root;
+    }
+
+    private Stream<Request> requestsOf(List<ViewDef> members) {
+        Set<Long> relations = relationsOf(members);
+        return requests.stream().filter(request -> relations.contains(request.view.relation()));
+    }
+
+    private Optional<Request> requestFor(ViewDef draft) {
+        return requests.stream()
+                .filter(request -> request.view.relation() == draft.relation())
+                .findFirst();
+    }
+
+    private void end(Predicate<Request> which, @Nullable SqlError error) {
+        requests.removeIf(request -> which.test(request) && endings.add(new Ending(request.view.id(), error)));
+        endings.subList(0, Math.max(0, endings.size() - KEPT_ENDINGS)).clear();
+    }
+
+    private static SqlError concurrent(ViewDef view, String fate) {
+        return new SqlError(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "materialized view " + view.name() + " was " + fate + " before the switch");
+    }
+}

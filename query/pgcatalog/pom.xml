@@ -1,0 +1,21 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.freshet</groupId>
+    <artifactId>freshet</artifactId>
+    <version>0.5.0</version>
+    <relativePath>../..</relativePath>
+  </parent>
+  <artifactId>freshet-pgcatalog</artifactId>
+  <description>PostgreSQL's system catalogs, as a role sees Freshet's.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.freshet</groupId>
+      <artifactId>freshet-sql</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

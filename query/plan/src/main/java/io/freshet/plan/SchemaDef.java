@@ -1,4 +1,0 @@
-package io.freshet.plan;
-
-/** A schema that a statement has made. Each source is a schema too, and so is {@code public}. */
-public record SchemaDef(long id, String name) {}

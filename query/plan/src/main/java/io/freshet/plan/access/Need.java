@@ -1,4 +1,0 @@
-package io.freshet.plan.access;
-
-/** A privilege that a statement needs on the object, or the definition of a table or view, with this id. */
-public record Need(Privilege privilege, long object) {}

@@ -1,0 +1,60 @@
+package io.freshet.capture.log;
+
+import io.freshet.core.Check;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.RowFormat;
+import io.freshet.core.storage.Slice;
+import io.freshet.source.expiry.Expirer;
+import io.freshet.source.log.Changes;
+import io.freshet.source.state.Database;
+
+/**
+ * An {@link Expirer.Step} as one edit among a transaction's. The leader has worked it out from rows that edits on their way may yet change, so it
+ * has a hash of each in the old row's place, and is made whole or not at all.
+ */
+public final class ExpiryEdits {
+    /** No key is two NULLs, and a stamp is longer. */
+    private static final Slice MARK = Slice.of(new byte[2]);
+
+    private ExpiryEdits() {}
+
+    public static byte[] of(Expirer.Step step) {
+        RowBuilder guarded = new RowBuilder();
+        RowBuilder hash = new RowBuilder();
+        Changes.of(step.changes())
+                .forEach((table, key, oldRow, newRow) -> Changes.append(
+                        guarded,
+                        table,
+                        key,
+                        oldRow == null ? null : Slice.of(hash.clear().addWord(oldRow.hash())),
+                        newRow));
+        RowBuilder edit = new RowBuilder();
+        Changes.append(edit, step.rule().table().id(), MARK, MARK, Slice.of(guarded));
+        return edit.toBytes();
+    }
+
+    static boolean isOne(Changes edit) {
+        return MARK.equals(edit.key()) && MARK.equals(edit.oldRow());
+    }
+
+    /** Makes it, unless a table is gone or a row is no longer as it was. */
+    static void apply(Changes edit, Database database, Rows rows) {
+        Slice guarded = Check.notNull(edit.newRow(), "an expiry's changes");
+        RowBuilder changes = new RowBuilder();
+        for (Changes each = new Changes(guarded.data(), guarded.offset(), guarded.offset() + guarded.length());
+                each.next(); ) {
+            if (!database.defines(each.tableId())) {
+                return;
+            }
+            Slice stored = rows.get(each.tableId(), each.key());
+            Slice hash = each.oldRow();
+            if (hash == null
+                    ? stored != null
+                    : stored == null || stored.hash() != RowFormat.word(hash.data(), hash.offset())) {
+                return;
+            }
+            Changes.append(changes, each.tableId(), each.key(), stored, each.newRow());
+        }
+        Changes.of(changes.toBytes()).forEach(rows::write);
+    }
+}
