@@ -22,7 +22,7 @@ The README's rows for other systems come only from their own pages. We ran none 
 
 - The cookbook's results were worked out before it first ran. All its rows were right. The one difference was a live query's frontier, which has an entry `freshet.viewpoint`.
   The manual had not said that a live query gets one.
-- Twelve promises were stated in the changelog, most of them nowhere else. Shortening it would have dropped them from the manual with no sign. They were found by the links in the list of promises.
+- Thirteen promises cited the changelog, and several had no other source. Shortening it would have dropped them from the manual with no sign. They were found by the links in the list of promises.
 - A comparison of each old sentence with the new pages, by shared words, left about 130 to read. Three facts had been lost, and were put back.
 - Following the guides on one cluster, with PostgreSQL and its standby, MySQL and Kafka, showed no bug of the product. The faults were the pages' own: two commands lacked `--dir`, the PostgreSQL guide
   never set `wal_level`, an example with `$1` could not be pasted, and the page of errors gave `40003` only two of its four causes.
