@@ -16,6 +16,10 @@ public final class Pace {
     private static final long FAR_BEHIND_NANOS = Duration.ofSeconds(10).toNanos();
 
     private static final double RECOVERY_FACTOR = 1.1;
+
+    /** For a tick in which no view was overrun and nothing was committed, so that writers waited for nothing. */
+    private static final double IDLE_RECOVERY_FACTOR = 3;
+
     private static final double BLIND_FACTOR = 0.8;
     private static final double LEAST_ROWS_PER_SECOND = 10;
 
@@ -35,7 +39,12 @@ public final class Pace {
     private final Deque<Sample> reflected = new ArrayDeque<>();
 
     private volatile double rowsPerSecond = UNLIMITED;
-    private long freeAtNanos;
+
+    /** Running counts: the rows that have a turn, and those whose turn had passed at {@link #passedAtNanos}. */
+    private double bookedRows;
+
+    private double passedRows;
+    private long passedAtNanos;
 
     /** The writers' rate when they were last not slowed. */
     private double freeRowsPerSecond;
@@ -48,6 +57,27 @@ public final class Pace {
     /** Whether they have lost ground even on those. */
     private boolean isInVain;
 
+    /** A commit's place in the queue. It comes sooner if the limit rises meanwhile. */
+    public final class Turn {
+        private final double rowsBefore;
+        private final long latestNanos;
+
+        private Turn(double rowsBefore, long latestNanos) {
+            this.rowsBefore = rowsBefore;
+            this.latestNanos = latestNanos;
+        }
+
+        /** How many nanoseconds off it is, at the present limit. */
+        public long nanosOff(long nowNanos) {
+            synchronized (Pace.this) {
+                pass(nowNanos);
+                return (long) Math.max(
+                        0,
+                        Math.min((double) (latestNanos - nowNanos), (rowsBefore - passedRows) * 1e9 / rowsPerSecond));
+            }
+        }
+    }
+
     /** Counts rows that have been committed. */
     public void committed(long table, long count) {
         committed.add(table, count);
@@ -58,17 +88,12 @@ public final class Pace {
         return isLimited() && committed.isSampled(table);
     }
 
-    /** Books the next turn for a commit of so many rows, and says how many nanoseconds off it is. */
-    public long book(long nowNanos, long count) {
-        double rate = rowsPerSecond;
-        if (rate == UNLIMITED) {
-            return 0;
-        }
-        synchronized (this) {
-            long wait = Math.max(0, freeAtNanos - nowNanos);
-            freeAtNanos = nowNanos + (long) Math.min((double) MAX_WAIT_NANOS, wait + count * 1e9 / rate);
-            return wait;
-        }
+    /** Books the next turn for a commit of so many rows. */
+    public synchronized Turn book(long nowNanos, long count) {
+        pass(nowNanos);
+        Turn turn = new Turn(bookedRows, nowNanos + MAX_WAIT_NANOS);
+        bookedRows = Math.min(bookedRows + count, passedRows + rowsPerSecond * MAX_WAIT_NANOS / 1e9);
+        return turn;
     }
 
     public boolean isLimited() {
@@ -79,8 +104,13 @@ public final class Pace {
     synchronized void relax(long nowNanos) {
         List<Sample> samples = committed.tick(nowNanos);
         forgetMeasures();
-        boolean slack = samples.size() > 1 && lastRate(samples) < rowsPerSecond / 2 && freeAtNanos - nowNanos <= 0;
-        rowsPerSecond = slack ? UNLIMITED : rowsPerSecond * RECOVERY_FACTOR;
+        pass(nowNanos);
+        double rate = samples.size() > 1 ? samples.getLast().rateSince(samples.get(samples.size() - 2)) : UNLIMITED;
+        if (rate < rowsPerSecond / 2 && passedRows >= bookedRows) {
+            rowsPerSecond = UNLIMITED;
+        } else {
+            rowsPerSecond *= rate == 0 ? IDLE_RECOVERY_FACTOR : RECOVERY_FACTOR;
+        }
     }
 
     /** Called each tick while views over these tables are overrun, with how far behind they are. */
@@ -98,10 +128,7 @@ public final class Pace {
             forgetMeasures();
         }
         List<Sample> samples = committed.tick(nowNanos);
-        Sample reached = samples.reversed().stream()
-                .filter(sample -> nowNanos - sample.nanos() >= lagNanos)
-                .findFirst()
-                .orElse(samples.getFirst());
+        Sample reached = latestAt(samples, nowNanos - lagNanos);
         if (!isLimited()) {
             freeRowsPerSecond = samples.getLast().rateSince(reached);
             limitedAtNanos = nowNanos;
@@ -111,7 +138,9 @@ public final class Pace {
             if (!mayGiveUp
                     && reflected.size() == 1
                     && nowNanos - reflected.getFirst().nanos() > BLIND_NANOS) {
-                limit(nowNanos, BLIND_FACTOR * Math.min(rowsPerSecond, lastRate(samples)));
+                // One tick says nothing of writers whose commits are few and wide.
+                double lately = samples.getLast().rateSince(latestAt(samples, nowNanos - MEASURE_NANOS));
+                limit(nowNanos, BLIND_FACTOR * Math.min(rowsPerSecond, lately));
             }
             return;
         }
@@ -142,11 +171,22 @@ public final class Pace {
     }
 
     private void limit(long nowNanos, double rate) {
-        freeAtNanos = isLimited() ? freeAtNanos : nowNanos;
+        pass(nowNanos);
         rowsPerSecond = Math.max(LEAST_ROWS_PER_SECOND, rate);
     }
 
-    private static double lastRate(List<Sample> samples) {
-        return samples.getLast().rateSince(samples.get(samples.size() - 2));
+    private void pass(long nowNanos) {
+        // Another thread may have read the clock later, and come first.
+        long nanos = Math.max(0, nowNanos - passedAtNanos);
+        passedRows = isLimited() ? Math.min(bookedRows, passedRows + rowsPerSecond * nanos / 1e9) : bookedRows;
+        passedAtNanos = isLimited() ? passedAtNanos + nanos : nowNanos;
+    }
+
+    /** Or the first, if none is so old. */
+    private static Sample latestAt(List<Sample> samples, long nanos) {
+        return samples.reversed().stream()
+                .filter(sample -> nanos - sample.nanos() >= 0)
+                .findFirst()
+                .orElse(samples.getFirst());
     }
 }

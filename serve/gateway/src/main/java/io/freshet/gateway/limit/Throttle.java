@@ -25,7 +25,9 @@ import org.slf4j.LoggerFactory;
 /** Slows down the writers of a view's tables while it reports that it can't keep up with them, if it has the right to. */
 public final class Throttle {
     private static final Logger LOG = LoggerFactory.getLogger(Throttle.class);
-    private static final Duration TICK = Duration.ofMillis(500);
+
+    /** How often a limit may change. */
+    public static final Duration TICK = Duration.ofMillis(500);
 
     private record Overrun(ViewDef view, boolean wasMovedOut) {}
 

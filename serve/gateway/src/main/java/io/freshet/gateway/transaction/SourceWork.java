@@ -9,6 +9,7 @@ import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.limit.Pace;
+import io.freshet.gateway.limit.Throttle;
 import io.freshet.gateway.net.Output;
 import io.freshet.gateway.query.ContestedReads;
 import io.freshet.gateway.query.MixedReads;
@@ -335,14 +336,23 @@ public final class SourceWork {
         }
         Pace pace = cluster.pace(target);
         long expected = slowedRows(pace) + (pace.isLimited() ? slowedWritesInQueue(pace) : 0);
-        long wait = expected == 0 ? 0 : pace.book(cluster.env().nanoTime(), expected);
-        return (wait == 0 ? Futures.done() : job.sleep(Duration.ofNanos(wait)))
+        return (expected == 0
+                        ? Futures.done()
+                        : await(job, pace.book(cluster.env().nanoTime(), expected)))
                 .thenCompose(_ -> commitNow(job, implicit))
                 .thenApply(position -> {
                     changedRows.forEach(pace::committed);
-                    var _ = pace.book(cluster.env().nanoTime(), Math.max(0, slowedRows(pace) - expected));
+                    long unexpected = slowedRows(pace) - expected;
+                    if (unexpected > 0) {
+                        var _ = pace.book(cluster.env().nanoTime(), unexpected);
+                    }
                     return position;
                 });
+    }
+
+    private CompletableFuture<Done> await(Job job, Pace.Turn turn) {
+        long nanos = Math.min(turn.nanosOff(cluster.env().nanoTime()), Throttle.TICK.toNanos());
+        return nanos == 0 ? Futures.done() : job.sleep(Duration.ofNanos(nanos)).thenCompose(_ -> await(job, turn));
     }
 
     private long slowedRows(Pace pace) {

@@ -39,7 +39,7 @@ class PaceTest {
         assertThat(pace.slows(TABLE)).isTrue();
         assertThat(pace.slows(OTHER_TABLE)).isFalse();
         var _ = pace.book(now, 100);
-        assertThat(Duration.ofNanos(pace.book(now, 1))).isGreaterThan(Duration.ofSeconds(1));
+        assertThat(Duration.ofNanos(pace.book(now, 1).nanosOff(now))).isGreaterThan(Duration.ofSeconds(1));
     }
 
     @Test
@@ -52,6 +52,41 @@ class PaceTest {
             lastSlowed = pace.isLimited() ? now : lastSlowed;
         }
         assertThat(lastSlowed).isBetween(0L, 60 * TICK_NANOS);
+    }
+
+    /** Eight writers each commit 3,000 rows every two seconds, and their view stands still for a while. */
+    @ParameterizedTest
+    @CsvSource({"5, 3", "20, 6"})
+    void writersOfWideCommitsGoOnSoonAfterTheViewIsLevel(int secondsOverrun, int mostSecondsAfter) {
+        Pace pace = new Pace();
+        long overrunAt = 21 * TICK_NANOS;
+        long levelAt = overrunAt + 2L * secondsOverrun * TICK_NANOS;
+        long[] nextAt = new long[8];
+        Pace.Turn[] turns = new Pace.Turn[8];
+        long lastWait = 0;
+        for (long now = 0; now < levelAt + 120 * TICK_NANOS; now += TICK_NANOS) {
+            for (int writer = 0; writer < turns.length; writer++) {
+                if (turns[writer] == null && now >= nextAt[writer]) {
+                    turns[writer] = pace.book(now, 3000);
+                }
+                if (turns[writer] != null && turns[writer].nanosOff(now) == 0) {
+                    pace.committed(TABLE, 3000);
+                    turns[writer] = null;
+                    nextAt[writer] = now + 4 * TICK_NANOS;
+                } else if (turns[writer] != null && now - nextAt[writer] >= 4 * TICK_NANOS) {
+                    lastWait = now;
+                }
+            }
+            if (now >= overrunAt && now < levelAt) {
+                pace.tighten(now, now - overrunAt + 4 * TICK_NANOS, Set.of(TABLE));
+            } else {
+                pace.relax(now);
+            }
+        }
+        assertThat(lastWait).as("they were slowed").isGreaterThan(overrunAt);
+        assertThat(Duration.ofNanos(lastWait - levelAt))
+                .as("the last wait of over two seconds")
+                .isLessThanOrEqualTo(Duration.ofSeconds(mostSecondsAfter));
     }
 
     /** A writer that could commit 10,000 rows a second, to a view that gets through a fifth of that. */
@@ -68,7 +103,7 @@ class PaceTest {
                 pace.committed(TABLE, 1);
                 unreflected.add(now);
                 written++;
-                nextCommit = now + pace.book(now, 1);
+                nextCommit = now + pace.book(now, 1).nanosOff(now);
             }
             if (now % (5 * STEP_NANOS) == 0) {
                 unreflected.poll();
