@@ -38,7 +38,7 @@ final class RocksMap implements DiskMap {
     private static final Cleaner CLEANER = Cleaner.create();
 
     /** Each uncompacted file costs every lookup a search, so beyond this many a write waits. */
-    private static final int MAX_UNCOMPACTED_FILES = 16;
+    private static final int MAX_UNCOMPACTED_FILES = RocksMaps.MOST_FILES_PER_COMPACTION + 8;
 
     private static final Duration COMPACTION_POLL = Duration.ofMillis(10);
 

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -38,8 +39,13 @@ final class RocksMaps {
     private static final Logger LOG = LoggerFactory.getLogger(RocksMaps.class);
     private static final int BLOCK_BYTES = 2 << 10;
 
-    /** Each new file has keys from everywhere, so compacting any number of them rewrites all of the next level. */
-    private static final int FILES_PER_COMPACTION = 8;
+    /**
+     * Each new file has keys from everywhere, so compacting any number of them rewrites all of the next level. Big files are
+     * compacted sooner, by their size. Each node draws a number between these two, or all copies of a table would compact at once.
+     */
+    private static final int LEAST_FILES_PER_COMPACTION = 16;
+
+    static final int MOST_FILES_PER_COMPACTION = 24;
 
     private static final int BLOOM_BITS_PER_KEY = 10;
 
@@ -271,7 +277,11 @@ final class RocksMaps {
                 .setCreateIfMissing(true)
                 .setTableFormatConfig(tables)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
-                .setLevel0FileNumCompactionTrigger(FILES_PER_COMPACTION)
+                .setLevel0FileNumCompactionTrigger(
+                        ThreadLocalRandom.current().nextInt(LEAST_FILES_PER_COMPACTION, MOST_FILES_PER_COMPACTION + 1))
+                // RocksMap holds writes up itself.
+                .setLevel0SlowdownWritesTrigger(4 * MOST_FILES_PER_COMPACTION)
+                .setLevel0StopWritesTrigger(4 * MOST_FILES_PER_COMPACTION)
                 .setMaxBytesForLevelBase(512 << 20)
                 .setMaxBytesForLevelMultiplier(6)
                 .setMaxBackgroundJobs(2)

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of one table by primary key: a base, under the big transactions that are still being merged into it. */
 public final class Table implements MapOwner {
-    /** Every change says what the row was. Where checking that would read the disk, one in this many is checked. */
-    private static final int CHECKED_CHANGES = 64;
+    /** Every change says what the row was. Where checking that would read the disk, one in this many is checked, at about 50 µs each. */
+    private static final int CHECKED_CHANGES = 512;
 
     private static final int PAGES_PER_PIECE = 12;
 
