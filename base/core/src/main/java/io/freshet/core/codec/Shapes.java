@@ -92,13 +92,7 @@ final class Shapes {
                         in -> new String(in.readBytes(), UTF_8));
             case "[B" -> shape((byte[] value, Output out) -> out.writeBytes(value), Input::readBytes);
             case "[J" -> shape(Shapes::writeLongs, Shapes::readLongs);
-            case "[I" ->
-                shape(
-                        (int[] value, Output out) ->
-                                writeLongs(Arrays.stream(value).asLongStream().toArray(), out),
-                        in -> Arrays.stream(readLongs(in))
-                                .mapToInt(Math::toIntExact)
-                                .toArray());
+            case "[I" -> shape(Shapes::writeInts, Shapes::readInts);
             default -> throw new IllegalArgumentException("no encoding for " + type.getName());
         };
     }
@@ -118,6 +112,21 @@ final class Shapes {
     private static long[] readLongs(Input in) {
         long[] values = new long[in.readCount()];
         Arrays.setAll(values, _ -> in.readSigned());
+        return values;
+    }
+
+    private static void writeInts(int[] values, Output out) {
+        out.writeUnsigned(values.length);
+        for (int value : values) {
+            out.writeSigned(value);
+        }
+    }
+
+    private static int[] readInts(Input in) {
+        int[] values = new int[in.readCount()];
+        for (int i = 0; i < values.length; i++) {
+            values[i] = Math.toIntExact(in.readSigned());
+        }
         return values;
     }
 

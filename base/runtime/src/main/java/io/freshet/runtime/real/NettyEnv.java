@@ -53,6 +53,11 @@ public final class NettyEnv implements Env {
     private volatile boolean closed;
     private volatile LongSupplier turnSpacing = () -> 0;
 
+    /** Finding it takes several times as long as reading a clock, and a command that reads none needn't load it. */
+    private static final class Threads {
+        static final ThreadMXBean BEAN = ManagementFactory.getThreadMXBean();
+    }
+
     NettyEnv(Host host, String name) {
         this(host, name, false);
     }
@@ -121,14 +126,13 @@ public final class NettyEnv implements Env {
 
     @Override
     public long cpuNanos() {
-        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        return Threads.BEAN.getCurrentThreadCpuTime();
     }
 
     @Override
     public Optional<LongSupplier> cpuClock() {
         long thread = Thread.currentThread().threadId();
-        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-        return Optional.of(() -> threads.getThreadCpuTime(thread));
+        return Optional.of(() -> Threads.BEAN.getThreadCpuTime(thread));
     }
 
     @Override
