@@ -30,7 +30,7 @@ Now each pass takes all that is due, and the next waits if this one kept over fo
 | 5 s | 21 |
 | 5 minutes | 14 |
 
-Without the pause the last would be about 127, by count. Rows that are due still go in no set order within a pass, so the benchmark's check allows that.
+Without the pause the last would be about 127, by count. Rows that were due still went in no set order within a pass, which [a later change](expiry.md#in-order) mended.
 
 ## Where the time goes
 

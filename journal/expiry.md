@@ -57,6 +57,35 @@ The costs: the user writes the `UNION ALL`, only four aggregates fold, and a rol
 
 A row on which the rollup fails stays in its table. Dropping it would lose a total in silence, and stopping would let one bad row fill the disk. An upsert table gets no rollup, since `RESYNC` reads its old rows again.
 
+## In order
+
+At first rows that were due went in any order, and a view of each truck's latest position could go back to an earlier one. It equalled a recomputation, and `bench-events` allowed it. There were four causes.
+
+| Cause | Now |
+| --- | --- |
+| A step took all the due rows of its bundles, though the next step's bundles had earlier ones. | It takes only rows up to where the next begins. |
+| A pass went on beyond a step that a transaction had refused, or that capture had not made, and beyond late rows. | Each step starts from the oldest row. That is one more descent of the trie. |
+| A new index is built in the order of hashes, and was used meanwhile. | Expiry waits for it. |
+| A big transaction's rows reach the index as they are merged, also by hash. | Expiry waits for that too. |
+
+The first makes each step touch a bundle for one row, if times are far out of order. Pausing between passes, [as before](append-tables.md#rows-that-expire-from-the-middle-of-one), no longer helps with that.
+
+| Option | Verdict |
+| --- | --- |
+| One step for all that is due | A backlog would be one huge commit. |
+| Store the rest of a touched bundle as single rows | One late record in a hundred would undo all bundles. |
+| **Sort the rest by time, and cut it into bundles of two, four, eight times as many rows as went** | Chosen. Most rows stay in big bundles, and the pause is gone. |
+
+`ExpirerTest` counts the bytes logged for each byte stored. Rows now go at the first order that finds them due, where they could be 113 s late.
+
+| Times are out of order by | Before | Now | Now, with a backlog of 100 s |
+| --- | --- | --- | --- |
+| nothing | 1.5 | 1.5 | 1.0 |
+| 5 s | 21 | 6.6 | 1.4 |
+| 5 minutes | 14 | 10.7 | 8.6 |
+
+Rows that a rollup fails on are the exception. To start each step before them would cost what stays, and late rows could keep a pass from ever getting past them.
+
 ## What it costs
 
 Deleting 100 rows of 2 million by a range took 6 ms from a Python client, against 2 s before, once the second such statement had started an index. The first after a load of 1.9 million rows took 0.43 s.

@@ -44,6 +44,16 @@ public final class ExpiryRecord {
                 UNION ALL (SELECT DISTINCT ON (truck) 'first', truck, id, 0, 0 FROM %1$s ORDER BY truck, id)""".formatted(table, rollup, whole);
     }
 
+    /** Checks that no row which both frontiers have is older than one that has expired between them. */
+    public void checkOrderSince(ExpiryRecord earlier) {
+        Set<Event> gone = check();
+        gone.removeAll(earlier.check());
+        long latest = gone.stream().map(Event::at).filter(Objects::nonNull).reduce(Long.MIN_VALUE, Math::max);
+        Set<Event> stayed = new HashSet<>(live());
+        stayed.retainAll(Set.copyOf(earlier.live()));
+        assertThat(stayed).as("rows that outlasted one of %d", latest).noneMatch(event -> event.at != null && event.at < latest);
+    }
+
     /** Checks that the parts agree with each other, and gives the events that have expired. */
     public Set<Event> check() {
         Set<Event> gone = new HashSet<>(events("whole"));

@@ -214,9 +214,9 @@ abstract class Watcher {
                     truck);
         }
 
-        /** Rows that are due go in any order, so the truck may show an earlier event, or none. */
+        /** Rows expire in order, so a truck whose last event has gone shows none. */
         private boolean isGone(int truck) {
-            return shown[truck] < expected[truck] && pings.mayHaveExpired(truck % Pings.FLEETS, expected[truck] - 1);
+            return shown[truck] == 0 && pings.mayHaveExpired(truck % Pings.FLEETS, expected[truck] - 1);
         }
     }
 }

@@ -26,7 +26,7 @@ public final class Expirer {
     /**
      * One commit: deletes, and what they add to rollups. All of it must be made, from the old rows that it has, or none.
      *
-     * @param onMade counts it
+     * @param onMade counts it, and lets its table go on
      */
     @SuppressWarnings("ArrayRecordComponent") // None is compared.
     public record Step(ExpiryRule rule, byte[] changes, Runnable onMade) {}
@@ -63,7 +63,7 @@ public final class Expirer {
     }
 
     /**
-     * Looks at up to about so many rows of the next table that is allowed. A step that is not made is found again after a later order.
+     * Looks at up to about so many rows of the next table that is allowed. If the step is not made, its table waits for a later order.
      *
      * @return null if none of them can go
      */
@@ -78,10 +78,20 @@ public final class Expirer {
             return null;
         }
         Step step = table.next(mostRows);
-        if (table.hasMore()) {
+        if (step == null) {
+            goOnWith(table);
+            return null;
+        }
+        return new Step(step.rule, step.changes, () -> {
+            step.onMade.run();
+            goOnWith(table);
+        });
+    }
+
+    private void goOnWith(TableExpiry table) {
+        if (table.hasMore() && table.equals(byTable.get(table.rule().table().id()))) {
             due.add(table);
         }
-        return step;
     }
 
     /** The leadership has ended, and with it every range index. */

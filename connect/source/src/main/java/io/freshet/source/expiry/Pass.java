@@ -5,18 +5,10 @@ import io.freshet.source.state.RangeTree;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One walk of a table's range index, up to the last row that had expired when it began. Its counts pace the next, so that no work but that for
- * the rows which go comes to much.
+ * One walk of a table's range index, up to the last row that had expired when it began. Each step starts from the oldest row again, so it finds
+ * what came late and what the last step failed to take. Only rows that can't go make it move on.
  */
 final class Pass {
-    /** A bundle is written again to drop some of its rows. Passes are spaced until they keep only so many rows for each that goes. */
-    private static final int KEPT_PER_EXPIRED = 4;
-
-    private static final int KEPT_FOR_FREE = 8192;
-
-    /** But by no more than this part of the rows' life. */
-    private static final int LIFE_PER_PAUSE = 32;
-
     /** Each row that can't go puts off the next look at such rows by this long. */
     private static final long MICROS_PER_STUCK_ROW = 250;
 
@@ -24,13 +16,10 @@ final class Pass {
     /** Null once it has ended. */
     RangeTree.@Nullable Spot next;
 
-    long expired;
-    long kept;
     long stuck;
 
     private final ExpiryRule rule;
     private final long beganMicros;
-    private final long sinceLastMicros;
     /** When the last began that started from the oldest row. */
     private final long wholeMicros;
 
@@ -43,7 +32,6 @@ final class Pass {
         this.rule = rule;
         this.lastExpired = rule.lastExpiredAt(nowMicros);
         this.beganMicros = nowMicros;
-        this.sinceLastMicros = last == null ? 0 : nowMicros - last.beganMicros;
         if (last == null || nowMicros - last.wholeMicros >= last.stuck * MICROS_PER_STUCK_ROW) {
             wholeMicros = nowMicros;
             next = RangeTree.Spot.FIRST;
@@ -54,14 +42,15 @@ final class Pass {
         }
     }
 
+    /** Notes a step that has looked at all before this spot, or else at all. */
+    void reach(RangeTree.@Nullable Spot rest) {
+        next = rest == null || stuck > 0 ? rest : RangeTree.Spot.FIRST;
+    }
+
     /** This one until it has ended and the next is due, and then that. */
     Pass at(long nowMicros) {
-        double waste = (double) kept / (KEPT_PER_EXPIRED * expired + KEPT_FOR_FREE);
-        double pause = waste < 1.0 / KEPT_PER_EXPIRED
-                ? 0
-                : Math.min(sinceLastMicros * waste, (double) rule.lifeMicros() / LIFE_PER_PAUSE);
         boolean isSetBack = nowMicros < beganMicros;
-        return isSetBack || (next == null && nowMicros - beganMicros > pause)
+        return isSetBack || (next == null && nowMicros > beganMicros)
                 ? new Pass(rule, nowMicros, isSetBack ? null : this)
                 : this;
     }

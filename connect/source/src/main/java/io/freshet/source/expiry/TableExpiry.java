@@ -8,7 +8,6 @@ import io.freshet.core.row.Vector;
 import io.freshet.core.storage.Slice;
 import io.freshet.plan.Padding;
 import io.freshet.source.log.Bundles;
-import io.freshet.source.log.Changes;
 import io.freshet.source.state.Database;
 import io.freshet.source.state.RangeIndex;
 import io.freshet.source.state.RangeTree;
@@ -20,12 +19,13 @@ import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One table's rows on their way out. Each pass goes through its range index from the oldest row to the last that has expired, so it costs nothing
- * for the rows that stay, and no row that can't go holds up the others.
+ * One table's rows on their way out, the oldest first. Each pass goes through its range index up to the last row that has expired, so it costs
+ * nothing for the rows that stay, and no row that can't go holds up the others.
  */
 final class TableExpiry {
     /** What a row may weigh, on average, before a step takes fewer. */
@@ -71,11 +71,11 @@ final class TableExpiry {
         nowMicros = unixMicros;
     }
 
-    /** Begins a pass, if one is due. */
+    /** Begins a pass, if one is due. Until the index has every row, it can't tell which are the oldest. */
     boolean mayHaveWork() {
         Table table = database.find(rule.table().id());
         pass = pass.at(nowMicros);
-        return hasMore() && table != null && table.rowCount() > 0;
+        return hasMore() && table != null && table.rowCount() > 0 && indexOf(table).isBuilt() && table.isMerged();
     }
 
     /** Whether a pass is under way. */
@@ -91,23 +91,23 @@ final class TableExpiry {
         List<Slice> rows = new ArrayList<>();
         for (long room = (long) mostRows * BYTES_PER_ROW; room > 0 && cursor.next() != null; ) {
             for (Slice key : cursor.take(KEYS_AT_ONCE)) {
-                // The index has yet to see what a big transaction has just done.
-                Slice row = table.get(key);
-                room -= row == null ? BYTES_PER_ROW : Math.max(BYTES_PER_ROW * Bundles.count(row), row.length());
-                if (row != null && isDue(row)) {
-                    keys.add(key);
-                    rows.add(row);
-                }
+                Slice row = Check.notNull(table.get(key), "an indexed row");
+                room -= Math.max(BYTES_PER_ROW * Bundles.count(row), row.length());
+                keys.add(key);
+                rows.add(row);
             }
         }
-        pass.next = cursor.next();
-        Expirer.Step step = rows.isEmpty() ? null : stepFor(keys, rows);
+        RangeTree.Spot rest = cursor.next();
+        // A bundle may have rows that are later than those of the next step.
+        long last = rest == null ? pass.lastExpired : Math.min(pass.lastExpired, rest.rank());
+        Expirer.Step step = rows.isEmpty() ? null : stepFor(keys, rows, last);
+        pass.reach(rest);
         stuck = hasMore() ? stuck : pass.stuck;
         return step;
     }
 
-    private boolean isDue(Slice stored) {
-        return ranks.ofRow(stored).orElse(Long.MAX_VALUE) <= pass.lastExpired;
+    private long rankOf(Slice row) {
+        return ranks.ofRow(row).orElse(Long.MAX_VALUE);
     }
 
     void close(boolean dropsIndex) {
@@ -130,28 +130,33 @@ final class TableExpiry {
         return index;
     }
 
-    private Expirer.@Nullable Step stepFor(List<Slice> keys, List<Slice> stored) {
+    private Expirer.@Nullable Step stepFor(List<Slice> keys, List<Slice> stored, long last) {
         List<List<Slice>> unpacked = stored.stream().map(Bundles::rowsOf).toList();
-        List<Slice> due =
-                unpacked.stream().flatMap(List::stream).filter(this::isDue).toList();
+        List<Slice> due = unpacked.stream()
+                .flatMap(List::stream)
+                .filter(row -> rankOf(row) <= last)
+                .toList();
         RowBuilder changes = new RowBuilder();
         BitSet failed = fold(due, changes);
+        if (!failed.isEmpty() && last < pass.lastExpired) {
+            // A row that stays keeps its bundle behind the pass, so the rest of that must go now.
+            return stepFor(keys, stored, pass.lastExpired);
+        }
         int seen = 0;
         for (int i = 0; i < keys.size(); i++) {
             List<Slice> staying = new ArrayList<>(0);
             for (Slice row : unpacked.get(i)) {
-                if (!isDue(row) || failed.get(seen++)) {
+                if (rankOf(row) > last || failed.get(seen++)) {
                     staying.add(row);
                 }
             }
             if (staying.size() < unpacked.get(i).size()) {
-                Changes.append(changes, rule.table().id(), keys.get(i), stored.get(i), Bundles.of(staying));
-                pass.kept += staying.size();
+                staying.sort(Comparator.comparingLong(this::rankOf));
+                Bundles.shrink(changes, rule.table().id(), keys.get(i), stored.get(i), staying);
             }
         }
         pass.stuck += failed.cardinality();
         int count = due.size() - failed.cardinality();
-        pass.expired += count;
         return count == 0 ? null : new Expirer.Step(rule, changes.toBytes(), () -> expired.increment(count));
     }
 

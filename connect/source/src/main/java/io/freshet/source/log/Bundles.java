@@ -6,6 +6,7 @@ import io.freshet.core.storage.Slice;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,9 @@ public final class Bundles {
     private static final int MOST_ROW_BYTES = 512;
 
     private static final int COUNT_AT = 1 + Integer.BYTES;
+
+    /** A {@link Projector} counts on the rows that stay under a key keeping their order. */
+    private static final Comparator<Slice> AS_STORED = Comparator.comparingInt(Slice::offset);
 
     /** Sees rows that stay valid for as long as the stored one does. */
     public interface Visitor {
@@ -62,7 +66,7 @@ public final class Bundles {
     }
 
     /** What is stored for these rows, which fit one bundle: nothing, a plain row or a bundle. */
-    public static @Nullable Slice of(List<Slice> rows) {
+    static @Nullable Slice of(List<Slice> rows) {
         if (rows.size() <= 1) {
             return rows.isEmpty() ? null : rows.getFirst();
         }
@@ -75,6 +79,24 @@ public final class Bundles {
                 .putInt(bundle.length() - COUNT_AT)
                 .put((byte) rows.size());
         return Slice.of(bundle);
+    }
+
+    /**
+     * Adds the changes that leave only these of {@link #rowsOf} a stored row, which are given in the order in which they will go. They are cut into bundles of two,
+     * four, eight times as many as went, and so on. So however they trickle out, each is written again only a few times.
+     */
+    public static void shrink(RowBuilder changes, long tableId, Slice key, Slice stored, List<Slice> staying) {
+        int size = 2 * (count(stored) - staying.size());
+        int end = Math.min(size, staying.size());
+        Changes.append(changes, tableId, key, stored, of(staying.stream().limit(end).sorted(AS_STORED).toList()));
+        while (end < staying.size()) {
+            int start = end;
+            size *= 2;
+            end = Math.min(start + size, staying.size());
+            // What is left under the old key has fewer rows than any of these numbers, so it will never give the same.
+            RowBuilder newKey = new RowBuilder().addEncoded(key.data(), key.offset(), key.length()).addWord(end);
+            Changes.append(changes, tableId, Slice.of(newKey), null, of(staying.subList(start, end)));
+        }
     }
 
     /** Copies changes, with those of one table as bundles. Those must be inserts, under keys that nobody looks up. */

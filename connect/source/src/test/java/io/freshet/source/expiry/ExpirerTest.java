@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.catalog.ExpiryRule;
 import io.freshet.catalog.Property;
 import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.RowFormat;
 import io.freshet.core.storage.Slice;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
@@ -25,11 +26,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** What expiry costs, by the bytes that it logs and the steps that it takes. */
+/** The order in which bundled rows expire, and what that costs in the log. */
 class ExpirerTest {
     private static final long SECOND = 1_000_000;
     private static final long LIFE = 3600 * SECOND;
@@ -43,11 +45,12 @@ class ExpirerTest {
             TABLE, new Property.Expiry(1, 0, Interval.of(0, 0, LIFE).toDatum()), List.of());
 
     private final Database database = new Database(Database.Use.REPLICA, new LogPoint(0, 0, 0));
+    private int gone;
 
-    /** Without pacing, rows that are five minutes out of order would each be written again about a hundred times. */
+    /** Rows that are five minutes out of order would each be written again about a hundred times, if their bundles stayed whole. */
     @ParameterizedTest
-    @CsvSource({"1, 3, 0.25", "5000000, 25, 15", "300000000, 25, 113"})
-    void bundlesAreWrittenAgainOnlyAFewTimes(long disorderMicros, int mostTimes, double mostSecondsLate) {
+    @CsvSource({"1, 3, 0.25", "5000000, 25, 0.25", "300000000, 25, 0.25", "1, 3, 100", "5000000, 25, 100", "300000000, 25, 100"})
+    void rowsGoInOrderAndAreWrittenAgainOnlyAFewTimes(long disorderMicros, int mostTimes, double secondsPerOrder) {
         Random random = new Random(1);
         long[] times = LongStream.range(0, ROWS)
                 .map(row -> row * MICROS_PER_ROW + random.nextLong(disorderMicros))
@@ -70,19 +73,45 @@ class ExpirerTest {
 
         Expirer expirer = new Expirer(database, () -> {}, new SimpleMeterRegistry());
         long logged = 0;
-        for (long cutoff = 0; database.table(1).rowCount() > 0; cutoff += SECOND / 4) {
+        boolean wasRefused = false;
+        for (long cutoff = 0; gone < ROWS; cutoff += (long) (secondsPerOrder * SECOND)) {
             expirer.take(new ExpiryOrder(List.of(RULE), cutoff + LIFE));
+            boolean isRefused = false;
             while (expirer.hasMore()) {
                 Expirer.Step step = expirer.next(16_384, _ -> true);
-                byte[] changes = step == null ? new byte[0] : step.changes();
-                Changes.of(changes).forEach(database::write);
-                logged += changes.length;
+                isRefused = step != null && random.nextInt(20) == 0;
+                if (step != null && !isRefused) {
+                    make(step, times);
+                    logged += step.changes().length;
+                }
             }
-            int gone = ROWS - (int) database.table(1).rowCount();
             assertThat(gone == 0 ? -1 : times[gone - 1]).isLessThan(cutoff);
-            assertThat(gone == ROWS ? cutoff : times[gone])
-                    .isGreaterThanOrEqualTo(cutoff - (long) (mostSecondsLate * SECOND));
+            if (!isRefused && !wasRefused && gone < ROWS) {
+                assertThat(times[gone]).isGreaterThanOrEqualTo(cutoff);
+            }
+            wasRefused = isRefused;
         }
         assertThat(logged).isLessThan((long) mostTimes * bundles.length());
+    }
+
+    /** Checks that it takes just the oldest of the rows that are left. */
+    private void make(Expirer.Step step, long[] times) {
+        Map<Long, Integer> lost = new TreeMap<>();
+        Changes.of(step.changes()).forEach((table, key, oldRow, newRow) -> {
+            assertThat(database.table(table).get(key)).isEqualTo(oldRow);
+            database.write(table, key, oldRow, newRow);
+            Bundles.rowsOf(oldRow).forEach(row -> lost.merge(timeOf(row), 1, Integer::sum));
+            Bundles.rowsOf(newRow).forEach(row -> lost.merge(timeOf(row), -1, Integer::sum));
+        });
+        long[] taken = lost.entrySet().stream()
+                .flatMapToLong(time -> LongStream.generate(time::getKey).limit(time.getValue()))
+                .toArray();
+        assertThat(Arrays.mismatch(taken, 0, taken.length, times, gone, gone + taken.length)).as("the first out of order").isEqualTo(-1);
+        gone += taken.length;
+        step.onMade().run();
+    }
+
+    private static long timeOf(Slice row) {
+        return RowFormat.word(row.data(), row.offset()) - Times.UNIX_EPOCH;
     }
 }

@@ -13,7 +13,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -201,7 +203,14 @@ class TopicFaultsTest {
                 .toList());
         // Its times are rounded.
         long latest = Instant.now().getEpochSecond() + 1 - LIFE_SECONDS;
-        assertThat(aging.check()).allMatch(event -> event.at() != null && event.at() <= latest);
+        Set<ExpiryRecord.Event> gone = aging.check();
+        assertThat(gone).allMatch(event -> event.at() != null && event.at() <= latest);
+        // A truck is a partition, and km an offset.
+        for (ExpiryRecord.Event live : aging.live()) {
+            assertThat(gone)
+                    .as("later records that went before %s", live)
+                    .noneMatch(event -> Objects.equals(event.truck(), live.truck()) && event.km() > live.km() && event.at() > live.at());
+        }
     }
 
     /** The brokers have all that will ever be committed, and no transaction is open. So the first fresh read must have it all. */

@@ -8,15 +8,18 @@ import io.freshet.runtime.config.NodeSpec;
 import io.freshet.sim.FaultInjector;
 import io.freshet.sim.Simulation;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows of built-in tables expire, and rollups take their totals, while clients write and nodes fail. */
 class ExpirySimulationTest {
@@ -28,6 +31,7 @@ class ExpirySimulationTest {
     private Simulation sim;
     private SqlGateways gateways;
     private SqlClient client;
+    private ExpiryRecord lastJudged = new ExpiryRecord(List.of());
     private long firstSecond;
     private long lastId;
     private boolean isWriting;
@@ -137,6 +141,8 @@ class ExpirySimulationTest {
         long latest = now() - HOUR + 2 + Watch.TimeCheck.TOLERANCE_MICROS / 1_000_000;
         assertThat(record.check())
                 .allMatch(event -> event.at() != null && event.at() <= latest, "is from before " + latest);
+        record.checkOrderSince(lastJudged);
+        lastJudged = record;
         return record;
     }
 
@@ -155,6 +161,43 @@ class ExpirySimulationTest {
             }
             assertThat(tries).as("seconds in which old rows stayed").isLessThan(40);
         }
+    }
+
+    /** A backlog takes many commits. The index is incomplete after the first two, and the oldest row can't go in the third. */
+    @ParameterizedTest
+    @ValueSource(strings = {"a new rule", "a big transaction", "an open transaction"})
+    void aBacklogGoesInOrder(String after) {
+        start(1);
+        int rows = 20_000;
+        String load = "INSERT INTO a.pings SELECT g, 1, to_timestamp(g), 1 FROM generate_series(1, " + rows + ") g";
+        succeed("INSERT INTO a.pings VALUES (0, 1, NULL, 1)");
+        if (after.equals("a big transaction")) {
+            succeed(EXPIRE);
+            sim.runFor(Duration.ofSeconds(1));
+            succeed(load);
+        } else {
+            succeed(load);
+            sim.runFor(Duration.ofSeconds(1));
+            succeed(EXPIRE);
+        }
+        SqlClient holder = SqlClient.patient(sim, gateways, "gateway-1");
+        if (after.equals("an open transaction")) {
+            var _ = holder.run("BEGIN; UPDATE a.pings SET km = 2 WHERE id BETWEEN 5000 AND 8000");
+        }
+        Set<Long> seen = new HashSet<>();
+        for (int look = 0; !seen.contains(0L); look++) {
+            assertThat(look).isLessThan(10_000);
+            if (look == 300) {
+                var _ = holder.run("ROLLBACK");
+            }
+            long left = Long.parseLong(succeed("SELECT count(*), min(id) FROM a.pings WHERE id > 0"));
+            if (left > 0) {
+                assertThat(client.rows.getFirst().getLast()).as("the oldest of %d rows", left).isEqualTo("" + (rows - left + 1));
+            }
+            seen.add(left);
+            sim.runFor(Duration.ofMillis(2));
+        }
+        assertThat(seen).as("counts on the way").hasSizeGreaterThan(2);
     }
 
     @Test
