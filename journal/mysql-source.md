@@ -60,6 +60,8 @@ Its promotions lose no commit: only `MysqlServersTest` has those that do.
 Trying the feature by hand found what it had not:
 
 - A generated column that reads a `TIMESTAMP` depends on the session's time zone. A virtual one differed between the log and a copy, and a rebuild that we took for harmless changed a stored one. The first is now left out, and the second copied again.
+  Our list of what varies by session was then found short for nine of 14 expressions: a cast of a text with an offset, a division and the length of a `CHAR` all do. A list of what is safe would have to follow every implicit cast.
+  So all virtual columns are left out, as PostgreSQL's are refused.
 - A transaction whose moment fell in a copy waited for ever for that table's view, whose next definition counts only at later moments. That was so for PostgreSQL too.
 
 ## The benchmark's oracle

@@ -51,7 +51,9 @@ public final class ExpiryRecord {
         long latest = gone.stream().map(Event::at).filter(Objects::nonNull).reduce(Long.MIN_VALUE, Math::max);
         Set<Event> stayed = new HashSet<>(live());
         stayed.retainAll(Set.copyOf(earlier.live()));
-        assertThat(stayed).as("rows that outlasted one of %d", latest).noneMatch(event -> event.at != null && event.at < latest);
+        assertThat(stayed)
+                .as("rows that outlasted one of %d", latest)
+                .noneMatch(event -> event.at != null && event.at < latest);
     }
 
     /** Checks that the parts agree with each other, and gives the events that have expired. */

@@ -32,7 +32,7 @@ public record Describer(SourceDef source, boolean logsCascades) {
             WHERE TABLE_TYPE = 'BASE TABLE' AND TABLE_SCHEMA = ? ORDER BY 1""";
     private static final String COLUMNS = """
             SELECT TABLE_NAME, COLUMN_NAME, DATA_TYPE, COLUMN_TYPE, COALESCE(CHARACTER_MAXIMUM_LENGTH, NUMERIC_PRECISION, 0),
-                   COALESCE(NUMERIC_SCALE, 0), CHARACTER_SET_NAME, COLLATION_NAME, EXTRA, GENERATION_EXPRESSION
+                   COALESCE(NUMERIC_SCALE, 0), CHARACTER_SET_NAME, COLLATION_NAME, EXTRA
             FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = ? ORDER BY ORDINAL_POSITION""";
     private static final String KEYS = """
             SELECT TABLE_NAME, COLUMN_NAME, COLLATION FROM information_schema.STATISTICS
@@ -117,10 +117,6 @@ public record Describer(SourceDef source, boolean logsCascades) {
         List<String> keyNames = keyParts.stream().map(part -> part.get(1)).toList();
         List<Column> columns = new ArrayList<>();
         List<ColumnDef> own = new ArrayList<>();
-        Generated generated = new Generated();
-        for (List<String> row : declared) {
-            generated.add(row.get(1), row.get(2), row.get(8), row.get(9));
-        }
         for (List<String> row : declared) {
             Types.Declared column = new Types.Declared(
                     row.get(1),
@@ -132,9 +128,8 @@ public record Describer(SourceDef source, boolean logsCascades) {
                     row.get(7));
             Types.Mapped mapped = column.name().getBytes(UTF_8).length > MOST_NAME_BYTES
                     ? Types.leftOut(column, "its name is too long")
-                    : generated.variesBySession(column.name())
-                            ? Types.leftOut(
-                                    column, "it is virtual, and its value depends on the reader's time zone or locale")
+                    : row.get(8).contains("VIRTUAL GENERATED")
+                            ? Types.leftOut(column, "it is virtual, so its value may depend on each session's settings")
                             : Types.map(column, source.name(), name, identityOf(relation, column.name()));
             boolean inKey = keyNames.contains(column.name());
             require(
@@ -168,7 +163,7 @@ public record Describer(SourceDef source, boolean logsCascades) {
                 since,
                 table.get(2).isEmpty() ? 0 : Long.parseLong(table.get(2)),
                 cascades,
-                generated.anyIsStored());
+                declared.stream().anyMatch(row -> row.get(8).contains("STORED GENERATED")));
     }
 
     /** The catalog hides the columns that the user has no right to. Any other error is of DDL that is under way. */

@@ -75,7 +75,11 @@ final class TableExpiry {
     boolean mayHaveWork() {
         Table table = database.find(rule.table().id());
         pass = pass.at(nowMicros);
-        return hasMore() && table != null && table.rowCount() > 0 && indexOf(table).isBuilt() && table.isMerged();
+        return hasMore()
+                && table != null
+                && table.rowCount() > 0
+                && indexOf(table).isBuilt()
+                && table.isMerged();
     }
 
     /** Whether a pass is under way. */

@@ -88,13 +88,20 @@ public final class Bundles {
     public static void shrink(RowBuilder changes, long tableId, Slice key, Slice stored, List<Slice> staying) {
         int size = 2 * (count(stored) - staying.size());
         int end = Math.min(size, staying.size());
-        Changes.append(changes, tableId, key, stored, of(staying.stream().limit(end).sorted(AS_STORED).toList()));
+        Changes.append(
+                changes,
+                tableId,
+                key,
+                stored,
+                of(staying.stream().limit(end).sorted(AS_STORED).toList()));
         while (end < staying.size()) {
             int start = end;
             size *= 2;
             end = Math.min(start + size, staying.size());
             // What is left under the old key has fewer rows than any of these numbers, so it will never give the same.
-            RowBuilder newKey = new RowBuilder().addEncoded(key.data(), key.offset(), key.length()).addWord(end);
+            RowBuilder newKey = new RowBuilder()
+                    .addEncoded(key.data(), key.offset(), key.length())
+                    .addWord(end);
             Changes.append(changes, tableId, Slice.of(newKey), null, of(staying.subList(start, end)));
         }
     }

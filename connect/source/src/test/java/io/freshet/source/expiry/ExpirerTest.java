@@ -49,7 +49,14 @@ class ExpirerTest {
 
     /** Rows that are five minutes out of order would each be written again about a hundred times, if their bundles stayed whole. */
     @ParameterizedTest
-    @CsvSource({"1, 3, 0.25", "5000000, 25, 0.25", "300000000, 25, 0.25", "1, 3, 100", "5000000, 25, 100", "300000000, 25, 100"})
+    @CsvSource({
+        "1, 3, 0.25",
+        "5000000, 25, 0.25",
+        "300000000, 25, 0.25",
+        "1, 3, 100",
+        "5000000, 25, 100",
+        "300000000, 25, 100"
+    })
     void rowsGoInOrderAndAreWrittenAgainOnlyAFewTimes(long disorderMicros, int mostTimes, double secondsPerOrder) {
         Random random = new Random(1);
         long[] times = LongStream.range(0, ROWS)
@@ -106,7 +113,9 @@ class ExpirerTest {
         long[] taken = lost.entrySet().stream()
                 .flatMapToLong(time -> LongStream.generate(time::getKey).limit(time.getValue()))
                 .toArray();
-        assertThat(Arrays.mismatch(taken, 0, taken.length, times, gone, gone + taken.length)).as("the first out of order").isEqualTo(-1);
+        assertThat(Arrays.mismatch(taken, 0, taken.length, times, gone, gone + taken.length))
+                .as("the first out of order")
+                .isEqualTo(-1);
         gone += taken.length;
         step.onMade().run();
     }

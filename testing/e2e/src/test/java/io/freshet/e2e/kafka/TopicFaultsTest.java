@@ -209,7 +209,9 @@ class TopicFaultsTest {
         for (ExpiryRecord.Event live : aging.live()) {
             assertThat(gone)
                     .as("later records that went before %s", live)
-                    .noneMatch(event -> Objects.equals(event.truck(), live.truck()) && event.km() > live.km() && event.at() > live.at());
+                    .noneMatch(event -> Objects.equals(event.truck(), live.truck())
+                            && event.km() > live.km()
+                            && event.at() > live.at());
         }
     }
 

@@ -70,7 +70,7 @@ class MysqlValuesTest {
             set('x', 'y', 'z') | 'z,x' | x,z
             json | '{"b": [1.0, -2, 1e300, null], "a": "\\\\u00e9\\\\n"}' | ~
             json | json_array(1.50, date '2020-01-02', time '-01:02:03.4', timestamp '2020-01-02 03:04:05', repeat(X'ff', 70), 18446744073709551615) | ~
-            int AS (id * 0 + 7) VIRTUAL | DEFAULT | 7
+            int AS (id * 0 + 7) STORED | DEFAULT | 7
             int INVISIBLE | 8 | 8
             int | NULL | null
             """.lines().map(line -> line.split(" \\| ", -1)).toList();
@@ -135,9 +135,12 @@ class MysqlValuesTest {
     private static void checkGenerated(Shop shop) {
         shop.write("""
                 CREATE TABLE made (id int PRIMARY KEY, ts timestamp, kept date AS (date(ts)) STORED,
-                  d date AS (date(ts)), later int AS (day(D)), fixed int AS (day(kept)))""", "SET time_zone = '+00:00'", "INSERT INTO made (id, ts) VALUES (1, '2020-01-01 23:00')");
+                  d date AS (date(ts)), third decimal(30, 20) AS (id / 3), fixed int AS (day(kept)) STORED)""", "SET time_zone = '+00:00'", "INSERT INTO made (id, ts) VALUES (1, '2020-01-01 23:00')");
         shop.assertSame("SELECT kept, fixed FROM $.made");
-        assertThat(shop.status("left_out")).contains("made.d is left out", "made.later is left out");
+        assertThat(shop.status("left_out"))
+                .contains("made.d is left out", "made.third is left out, because it is virtual");
+        shop.write("UPDATE made SET id = 2");
+        shop.assertSame("SELECT id, kept, fixed FROM $.made");
         shop.write("SET time_zone = '+05:00'", "ALTER TABLE made FORCE, ALGORITHM = COPY");
         assertThat(shop.read("SELECT kept, fixed FROM $.made")).containsExactly("2020-01-02|2");
     }

@@ -192,7 +192,9 @@ class ExpirySimulationTest {
             }
             long left = Long.parseLong(succeed("SELECT count(*), min(id) FROM a.pings WHERE id > 0"));
             if (left > 0) {
-                assertThat(client.rows.getFirst().getLast()).as("the oldest of %d rows", left).isEqualTo("" + (rows - left + 1));
+                assertThat(client.rows.getFirst().getLast())
+                        .as("the oldest of %d rows", left)
+                        .isEqualTo("" + (rows - left + 1));
             }
             seen.add(left);
             sim.runFor(Duration.ofMillis(2));
