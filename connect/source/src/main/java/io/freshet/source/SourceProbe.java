@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks a source's primary where it stands. The two rounds that find a real moment are made of these questions. */
 public interface SourceProbe {
-    /** How long one {@link #holdSeal} lasts. */
-    Duration SEAL_HOLD = Duration.ofSeconds(3);
+    /** How long one {@link #deferSeal} lasts. */
+    Duration SEAL_DELAY = Duration.ofSeconds(3);
 
     /** A probe for one loop. It connects at once, and follows the primary by itself. */
     static SourceProbe connect(Env env, String source) {
@@ -56,7 +56,7 @@ public interface SourceProbe {
      * For the controller alone. From now on the source goes on only with a log that leads through this place, or with any if
      * it is null. One whose voters have mostly restarted waits to hear this.
      */
-    default void insistOn(@Nullable Bookmark bookmark) {}
+    default void requireHistory(@Nullable Bookmark bookmark) {}
 
     /** A place in a built-in source's log at or after every position given so far. */
     default @Nullable Bookmark bookmark() {
@@ -82,13 +82,13 @@ public interface SourceProbe {
 
     /**
      * For the controller alone. Hears of the big transactions that views should compute ahead, oldest first: at each change, ten times a
-     * second while there are any, and as none when the primary is lost. The seal of each waits a second for {@link #holdSeal} or {@link
+     * second while there are any, and as none when the primary is lost. The seal of each waits a second for {@link #deferSeal} or {@link
      * #releaseSeal}.
      */
     default void watchBigTransactions(Consumer<List<BigTransaction>> listener) {}
 
-    /** Has the transaction's seal wait for {@link #SEAL_HOLD} from now, within the source's own bound. */
-    default void holdSeal(BigTransaction.Id id) {}
+    /** Has the transaction's seal wait for {@link #SEAL_DELAY} from now, within the source's own bound. */
+    default void deferSeal(BigTransaction.Id id) {}
 
     /** Lets the transaction commit as soon as it is logged. Later holds are ignored. */
     default void releaseSeal(BigTransaction.Id id) {}

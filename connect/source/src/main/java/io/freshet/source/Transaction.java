@@ -51,11 +51,11 @@ public interface Transaction {
 
     /**
      * From the next call on, other commits wait rather than change what this transaction has used, until it ends or has made
-     * no call for this long, or this process stops running. Those that insist too don't wait. Zero ends it at once.
+     * no call for this long, or this process stops running. Those that lock too don't wait. Zero ends it at once.
      */
-    void insist(Duration patience);
+    void lockFor(Duration patience);
 
-    /** Has it wait for others that insist before it starts to. One that holds anything elsewhere could then wait in a circle. */
+    /** Has it wait for others that lock before it starts to. One that holds anything elsewhere could then wait in a circle. */
     void takeTurns(boolean takes);
 
     /** Stops waiting for a commit, unless it has been answered. Within two seconds it gets its answer after all, or this error, or 40003. */
@@ -92,5 +92,5 @@ public interface Transaction {
     boolean canForgetNow();
 
     /** A committed position at which all its answers held, if the primary has named one. */
-    OptionalLong heldAt();
+    OptionalLong validAt();
 }

@@ -81,7 +81,7 @@ final class AheadWatcher {
             if (isReady || random.nextInt(8) == 0) {
                 source.probe.releaseSeal(big.id());
             } else {
-                source.probe.holdSeal(big.id());
+                source.probe.deferSeal(big.id());
             }
         }
     }

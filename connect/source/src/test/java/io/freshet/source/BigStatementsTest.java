@@ -265,10 +265,10 @@ class BigStatementsTest {
     }
 
     @Test
-    void othersWaitForATransactionThatInsistsButNotForLong() {
+    void othersWaitForATransactionThatLocksButNotForLong() {
         SimulatedSource source = withRows(10, 1);
         Transaction first = source.writer.begin();
-        first.insist(ofSeconds(1));
+        first.lockFor(ofSeconds(1));
         source.execute(first, "SELECT * FROM s.t WHERE id < 5");
         List<TransactionResult> other =
                 source.startCommit("UPDATE s.t SET n = n * 2 WHERE id = 1", "DELETE FROM s.t WHERE id = 2");
@@ -281,20 +281,20 @@ class BigStatementsTest {
         assertThat(source.select("SELECT * FROM s.t WHERE id = 1")).containsExactly("1,6,x");
 
         Transaction idle = source.writer.begin();
-        idle.insist(ofSeconds(1));
+        idle.lockFor(ofSeconds(1));
         source.execute(idle, "SELECT * FROM s.t");
         assertThat(state(source.commit("DELETE FROM s.t WHERE id = 1"))).isEqualTo("ok");
         assertThat(state(source.commit(idle, "DELETE FROM s.t WHERE id = 3"))).isEqualTo("40001");
     }
 
     @Test
-    void twoThatInsistTakeTurns() {
+    void twoThatLockTakeTurns() {
         SimulatedSource source = withRows(10, 1);
         String bump = "UPDATE s.t SET n = n + 1 WHERE id = 1 RETURNING n";
         Transaction first = source.writer.begin();
         Transaction second = source.writer.begin();
-        first.insist(ofSeconds(1));
-        second.insist(ofSeconds(1));
+        first.lockFor(ofSeconds(1));
+        second.lockFor(ofSeconds(1));
         second.takeTurns(true);
         source.execute(first, bump);
         source.client.schedule(ofMillis(300), () -> first.commit(List.of(), _ -> {}));
@@ -310,7 +310,7 @@ class BigStatementsTest {
         SimulatedSource source = withRows(10, 1);
         Transaction silent = SourceWriter.connect(source.sim.tool("silent"), SimulatedSource.NAME)
                 .begin();
-        silent.insist(ofSeconds(60));
+        silent.lockFor(ofSeconds(60));
         source.execute(silent, "SELECT * FROM s.t");
         List<TransactionResult> other = source.startCommit("DELETE FROM s.t WHERE id = 1");
         source.sim.runFor(ofSeconds(3));
@@ -321,14 +321,14 @@ class BigStatementsTest {
     }
 
     @Test
-    void nobodyWaitsForATransactionThatHasStoppedInsisting() {
+    void nobodyWaitsForATransactionThatHasStoppedLocking() {
         SimulatedSource source = withRows(10, 1);
         Transaction first = source.writer.begin();
-        first.insist(ofSeconds(60));
+        first.lockFor(ofSeconds(60));
         source.execute(first, "SELECT * FROM s.t");
         List<TransactionResult> other = source.startCommit("DELETE FROM s.t WHERE id = 1");
 
-        first.insist(ofSeconds(0));
+        first.lockFor(ofSeconds(0));
         source.sim.runUntil(() -> !other.isEmpty(), ofMillis(100));
     }
 }

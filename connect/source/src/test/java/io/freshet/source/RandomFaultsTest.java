@@ -61,7 +61,7 @@ class RandomFaultsTest {
         PLAIN,
         /** Wide statements wait for a reader that takes them ahead. */
         PREPARED,
-        /** Many more are wide, or long, and some insist. */
+        /** Many more are wide, or long, and some lock. */
         SIDE_BY_SIDE
     }
 
@@ -225,7 +225,7 @@ class RandomFaultsTest {
                 this.interactive = interactive;
                 busySessions++;
                 if (isWide && sim.random().nextInt(6) == 0) {
-                    transaction.insist(Duration.ofMillis(100));
+                    transaction.lockFor(Duration.ofMillis(100));
                     transaction.takeTurns(sim.random().nextBoolean());
                 }
             }

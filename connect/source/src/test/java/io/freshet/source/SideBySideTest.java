@@ -35,7 +35,7 @@ class SideBySideTest {
         commitTenStatements(ROWS - 10);
         source.probe.watchBigTransactions(now -> {
             open = now;
-            now.stream().filter(_ -> holds).forEach(big -> source.probe.holdSeal(big.id()));
+            now.stream().filter(_ -> holds).forEach(big -> source.probe.deferSeal(big.id()));
         });
         // Each turn of the loop takes time, so the big statement runs for most of a second.
         source.sim.setEventSpacing(Duration.ofNanos(200_000));
@@ -133,7 +133,7 @@ class SideBySideTest {
         assertThat(big).isEmpty();
 
         holds = false;
-        source.sim.runUntil(() -> !big.isEmpty(), SourceProbe.SEAL_HOLD.plusMillis(300));
+        source.sim.runUntil(() -> !big.isEmpty(), SourceProbe.SEAL_DELAY.plusMillis(300));
     }
 
     @Test

@@ -47,7 +47,7 @@ final class SimulatedSource {
         writer = SourceWriter.connect(client, NAME);
         probe = SourceProbe.connect(client, NAME);
         // It stands in for the controller.
-        probe.insistOn(null);
+        probe.requireHistory(null);
         reader = SourceReader.connect(client, NAME);
         sim.runUntil(probe::isResponsive);
     }

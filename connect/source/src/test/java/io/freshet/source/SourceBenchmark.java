@@ -60,7 +60,7 @@ final class SourceBenchmark {
         this.rows = rows;
         this.writer = SourceWriter.connect(env, SourceProcesses.NAME);
         this.probe = SourceProbe.connect(env, SourceProcesses.NAME);
-        probe.insistOn(null);
+        probe.requireHistory(null);
         this.replayed =
                 SourceChanges.connect(env).open(env, SourceProcesses.NAME, new Selection(List.of(), KeyRange.ALL));
         this.bulkEnv = env.fork("bulk");

@@ -206,7 +206,7 @@ public sealed interface CatalogChange permits Premise, CatalogChange.Step {
     @Tag(18)
     record ForgetRetired(long id) implements Replacing {}
 
-    /** Whether nothing is left of a transaction with these changes if its replacements are given up. Held rows count, by their {@link PassFence}. */
+    /** Whether nothing is left of a transaction with these changes if its replacements are given up. Staged rows count, by their {@link PassFence}. */
     static boolean onlyReplace(List<CatalogChange> changes) {
         return changes.stream().allMatch(change -> change instanceof Replacing || change instanceof Premise);
     }

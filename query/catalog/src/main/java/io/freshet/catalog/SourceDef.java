@@ -51,7 +51,7 @@ public record SourceDef(
     }
 
     /** This source, which the capture nodes leave alone until it is altered. */
-    public SourceDef onHold() {
+    public SourceDef paused() {
         return new SourceDef(id, name, kind, options, describedAt, resyncs, true);
     }
 

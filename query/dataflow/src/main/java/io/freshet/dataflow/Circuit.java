@@ -15,11 +15,11 @@ import io.freshet.dataflow.operator.ClockOperator;
 import io.freshet.dataflow.operator.Columns;
 import io.freshet.dataflow.operator.ConsolidateOperator;
 import io.freshet.dataflow.operator.ConstantOperator;
+import io.freshet.dataflow.operator.DeferringOperator;
 import io.freshet.dataflow.operator.ExchangeOperator;
 import io.freshet.dataflow.operator.ExpandOperator;
 import io.freshet.dataflow.operator.FilterOperator;
 import io.freshet.dataflow.operator.FirstFewOperator;
-import io.freshet.dataflow.operator.HoldingOperator;
 import io.freshet.dataflow.operator.IndexOperator;
 import io.freshet.dataflow.operator.JoinOperator;
 import io.freshet.dataflow.operator.LookupOperator;
@@ -52,7 +52,7 @@ import java.util.stream.Stream;
 /** One range's operators, wired as a program says and sorted into stages. */
 final class Circuit {
     /** @param operators those whose input is whole in this stage, inputs first */
-    record Stage(List<HoldingOperator> operators, Outbox outbox) {}
+    record Stage(List<DeferringOperator> operators, Outbox outbox) {}
 
     /** The hash of the empty key. Its range holds whatever must be in a single range. */
     private static final long NO_KEY = Hashing.hash(new byte[0]);
@@ -92,7 +92,7 @@ final class Circuit {
             evictions.add(operator);
             parts.add(new Part(operator, own));
             operators.put(step.node(), operator);
-            if (operator instanceof HoldingOperator holding) {
+            if (operator instanceof DeferringOperator holding) {
                 stages.get(step.stage()).operators.add(holding);
             }
             connect(step.node(), operator);
@@ -183,7 +183,7 @@ final class Circuit {
             Graph.reachable(List.of(node.inputs().getLast())).stream()
                     .map(this::operatorOf)
                     .filter(ConsolidateOperator.class::isInstance)
-                    .map(HoldingOperator.class::cast)
+                    .map(DeferringOperator.class::cast)
                     .forEach(((FixpointOperator) operator)::flushEachRound);
         }
     }

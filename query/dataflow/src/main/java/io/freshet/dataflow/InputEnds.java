@@ -2,7 +2,7 @@ package io.freshet.dataflow;
 
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
-import io.freshet.dataflow.operator.HoldingOperator;
+import io.freshet.dataflow.operator.DeferringOperator;
 import io.freshet.dataflow.operator.IndexOperator;
 import io.freshet.dataflow.operator.JoinOperator;
 import io.freshet.dataflow.operator.Operator;
@@ -83,7 +83,7 @@ final class InputEnds {
 
     private void complete(Node node) {
         Operator operator = circuit.operatorOf(node);
-        if (operator instanceof HoldingOperator holding) {
+        if (operator instanceof DeferringOperator holding) {
             holding.flush();
         }
         if (operator instanceof IndexOperator index) {

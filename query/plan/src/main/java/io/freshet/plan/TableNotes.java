@@ -8,12 +8,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param joint the number of a transaction that changes both the catalog and rows, or 0. In the catalog it is the last that
  *     committed, and at a source the one whose fence is up.
- * @param held at a source, that transaction's changes of this table, as bytes; otherwise NULL
+ * @param staged at a source, that transaction's changes of this table, as bytes; otherwise NULL
  * @param reserved at a source, no serial number above this has been used
- * @param filledAt at a source, the position at which a joint transaction logged the table's first rows, ahead of those that it held
+ * @param filledAt at a source, the position at which a joint transaction logged the table's first rows, ahead of those that it staged
  */
 public record TableNotes(
-        long joint, Datum held, long reserved, @Nullable Long filledAt) {
+        long joint, Datum staged, long reserved, @Nullable Long filledAt) {
     public static final TableNotes NONE = new TableNotes(0, Datum.NULL, 0, null);
 
     public TableNotes withJoint(long number, Datum changes) {
@@ -21,10 +21,10 @@ public record TableNotes(
     }
 
     public TableNotes reserving(long upto) {
-        return new TableNotes(joint, held, upto, filledAt);
+        return new TableNotes(joint, staged, upto, filledAt);
     }
 
     public TableNotes withFilledAt(@Nullable Long position) {
-        return new TableNotes(joint, held, reserved, position);
+        return new TableNotes(joint, staged, reserved, position);
     }
 }

@@ -81,7 +81,7 @@ class EarlierFormsTest {
                 new Source(9, "shop", List.of(PRIMARY, STANDBY), "p", 80, 1, null));
         assertAlike(
                 SourceDef.class,
-                source.onHold(),
+                source.paused(),
                 Source.class,
                 new Source(9, "shop", List.of(PRIMARY, STANDBY), "p", 80, 1, true));
     }

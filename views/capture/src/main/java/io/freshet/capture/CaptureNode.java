@@ -143,7 +143,7 @@ public final class CaptureNode implements Node {
 
     private Feeder follow(Env loop, SourceDef source, Intake intake) {
         return source.held()
-                ? new HeldFeeder(latest -> follow(loop, latest, intake))
+                ? new PausedFeeder(latest -> follow(loop, latest, intake))
                 : new SourceFollower(loop, source, intake, connectors.of(source), controller, stores, this::shortage);
     }
 

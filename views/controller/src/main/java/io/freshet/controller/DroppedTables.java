@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 /**
  * Sees to it that sources free the tables that the catalog has dropped. The gateway that dropped one tells its source
  * too, and has a period's start, but it may die first or find no primary. For the same reason it decides the DDL
- * behind a fence or a tentative table that a source has had for too long, and tells sources of held rows that have been committed.
+ * behind a fence or a tentative table that a source has had for too long, and tells sources of staged rows that have been committed.
  */
 final class DroppedTables {
     private static final Duration PERIOD = Duration.ofSeconds(5);
@@ -28,7 +28,7 @@ final class DroppedTables {
     private final Timer ticker;
     private Set<Long> seenBefore = Set.of();
 
-    /** For each table that has had held rows, the generation that this leader has told its source. */
+    /** For each table that has had staged rows, the generation that this leader has told its source. */
     private Map<Long, Integer> announced = Map.of();
 
     DroppedTables(
@@ -45,7 +45,7 @@ final class DroppedTables {
         ticker.cancel();
     }
 
-    /** Lands held rows at once, or writes that are sent long after their gateway has died would come before them. */
+    /** Lands staged rows at once, or writes that are sent long after their gateway has died would come before them. */
     void catalogChanged() {
         Map<Long, Integer> told = new HashMap<>();
         for (TableDef table : state.catalog().tables()) {

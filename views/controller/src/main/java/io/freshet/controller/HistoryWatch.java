@@ -44,7 +44,7 @@ final class HistoryWatch {
     }
 
     void watch(String source, SourceProbe probe) {
-        probe.insistOn(state.witness().sources().get(source));
+        probe.requireHistory(state.witness().sources().get(source));
     }
 
     /** What to log with a moment of these sources. */
@@ -89,7 +89,7 @@ final class HistoryWatch {
             proposing = true;
             proposer.accept(new Command.DisownSource(source), () -> proposing = false);
         } else if (!state.witness().sources().containsKey(source)) {
-            probe.insistOn(null);
+            probe.requireHistory(null);
         }
     }
 }

@@ -229,7 +229,7 @@ public final class StoreAdmin {
                         long id = departure.view().id();
                         if (stoppedViews.contains(id)
                                 && (departure.version() >= mapped.floor()
-                                        || mapped.vouched().contains(id))) {
+                                        || mapped.validated().contains(id))) {
                             certain.add(id);
                         }
                     });
@@ -287,7 +287,7 @@ public final class StoreAdmin {
                 case Administration.AwaitingReopen(List<String> marks) ->
                     answerForViews(seq -> new Command.Reopen(marks, seq, droppedSince(-1), reached()));
                 case Administration.InDoubt(Command.Doubt doubt) ->
-                    answerForViews(seq -> new Command.Vouch(
+                    answerForViews(seq -> new Command.Validate(
                             doubt.at(), seq, past.latest(), droppedSince(doubt.catalogVersion()), reached()));
                 case Administration.Reached(Bookmark bookmark) -> bookmarks.put(shard, bookmark);
                 case Administration.Declared declared -> declaredCatalog = declared.catalogVersion();

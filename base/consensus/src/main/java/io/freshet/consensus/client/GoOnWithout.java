@@ -5,7 +5,7 @@ import io.freshet.runtime.net.Protocol;
 
 /**
  * An operator's order to a voter that has restarted: stop waiting to hear from a member that is lost. It lasts until
- * the voter restarts again. The operator vouches that the voter's disk is not an old copy. If it is, commits that only
+ * the voter restarts again. The operator confirms that the voter's disk is not an old copy. If it is, commits that only
  * the lost member still held are lost with it.
  *
  * @param acceptLoss whether even a voter that knows its folder to have been empty or damaged is to go on

@@ -36,7 +36,7 @@ final class Checkpointer {
     private static final long BURST_BYTES = 32 << 20;
 
     /** How long a peer's request keeps the checkpoint, and the log after it, from being replaced. */
-    private static final Duration HOLD = Duration.ofSeconds(5);
+    private static final Duration PIN = Duration.ofSeconds(5);
 
     /** A peer that is fetching gets until the log has grown by this many times the checkpoint. A slower one can't catch up. */
     private static final int HELD_LOG_FACTOR = 4;
@@ -54,7 +54,7 @@ final class Checkpointer {
     private final long leastLogBytes;
     private double stretch = 1;
     private long logBytes;
-    private @Nullable Timer hold;
+    private @Nullable Timer pin;
     private Timer retry = () -> {};
     private boolean requested;
     private boolean urgent;
@@ -94,12 +94,12 @@ final class Checkpointer {
     }
 
     /** Puts the next checkpoint off for a little while, because a peer is fetching from this member's disk. */
-    void holdForPeer() {
-        if (hold != null) {
-            hold.cancel();
+    void pinForPeer() {
+        if (pin != null) {
+            pin.cancel();
         }
-        hold = env.schedule(HOLD, () -> {
-            hold = null;
+        pin = env.schedule(PIN, () -> {
+            pin = null;
             startIfDue();
         });
     }
@@ -148,7 +148,7 @@ final class Checkpointer {
     }
 
     private boolean isHeld(CheckpointLog.Manifest latest) {
-        return hold != null && !urgent && logBytes < HELD_LOG_FACTOR * latest.totalBytes() && hasRoomToSpare(latest);
+        return pin != null && !urgent && logBytes < HELD_LOG_FACTOR * latest.totalBytes() && hasRoomToSpare(latest);
     }
 
     private boolean hasRoomToSpare(CheckpointLog.Manifest latest) {

@@ -38,7 +38,7 @@ final class TransferServer implements Calls.Handler<Transfer.Request, Transfer.R
 
     @Override
     public void handle(Transfer.Request request, Responder<Transfer.Reply> responder) {
-        checkpointer.holdForPeer();
+        checkpointer.pinForPeer();
         switch (request) {
             case Transfer.EntriesAfter entries -> sendEntries(entries.index(), responder);
             case Transfer.PiecesFrom pieces -> sendPieces(pieces.checkpoint(), pieces.piece(), responder);

@@ -60,7 +60,7 @@ final class ChoiceShape implements Shape {
     private void add(String name, AnnotatedElement declared, Object key, Shape body) {
         Tag tag = Check.notNull(declared.getAnnotation(Tag.class), "the @Tag of " + name);
         long hashed = (tag.formerly().isEmpty() ? name : tag.formerly()).hashCode() & HASH_MASK;
-        Case added = new Case(tag.value(), HeldBackShape.of(body, declared));
+        Case added = new Case(tag.value(), SinceShape.of(body, declared));
         if (byKey.put(key, added) == null) {
             Check.that(byTag.put(added.tag, added) == null, "two cases of %s share the tag of %s", type, name);
             Check.that(byTag.put(hashed, added) == null, "two cases of %s share the hash of %s", type, name);

@@ -26,7 +26,7 @@ final class RecordShape implements Shape {
         Layout known = layout;
         if (known == null) {
             Shape[] shapes = Arrays.stream(type.getRecordComponents())
-                    .map(component -> HeldBackShape.of(Shapes.of(component.getAnnotatedType()), component))
+                    .map(component -> SinceShape.of(Shapes.of(component.getAnnotatedType()), component))
                     .toArray(Shape[]::new);
             known = new Layout(shapes, RecordCode.generate(type, shapes));
             layout = known;

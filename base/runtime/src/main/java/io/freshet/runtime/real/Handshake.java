@@ -59,7 +59,7 @@ final class Handshake {
         LISTENER
     }
 
-    /** What a proof vouches for. It names the side, so that neither's proof can be sent back as the other's. */
+    /** What a proof covers. It names the side, so that neither's proof can be sent back as the other's. */
     record Claim(Side side, Challenge challenge, Intent intent, byte[] certificate) {
         byte[] prove(String secret) {
             try {

@@ -46,7 +46,7 @@ public record Identity(PrivateKey key, X509Certificate certificate) {
     /** Allows for a peer whose clock is behind. */
     private static final Duration BACKDATING = Duration.ofDays(1);
 
-    /** One that nobody else vouches for. */
+    /** One that nobody else certifies. */
     public static Identity selfSigned(String host) {
         return create(List.of(host), null);
     }
@@ -56,7 +56,7 @@ public record Identity(PrivateKey key, X509Certificate certificate) {
         return create(List.of(), null);
     }
 
-    /** One that this authority vouches for, as a server and as a client, under these host names and addresses. */
+    /** One that this authority certifies, as a server and as a client, under these host names and addresses. */
     public Identity issue(List<String> hosts) {
         Check.that(!hosts.isEmpty(), "a certificate needs a host");
         return create(hosts, this);
@@ -102,7 +102,7 @@ public record Identity(PrivateKey key, X509Certificate certificate) {
                     Date.from(now.plus(VALIDITY)),
                     subject,
                     keys.getPublic());
-            // Strict verifiers, such as Python's, insist on both identifiers.
+            // Strict verifiers, such as Python's, require both identifiers.
             JcaX509ExtensionUtils identifiers = new JcaX509ExtensionUtils();
             builder.addExtension(
                     Extension.subjectKeyIdentifier, false, identifiers.createSubjectKeyIdentifier(keys.getPublic()));

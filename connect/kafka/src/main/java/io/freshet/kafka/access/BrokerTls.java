@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class BrokerTls implements SslEngineFactory {
     private @Nullable SSLContext context;
 
-    /** For a server that these authorities vouch for, or with null the machine's own. */
+    /** For a server that these authorities certify, or with null the machine's own. */
     static SSLContext contextOf(@Nullable String authorities, @Nullable String certificate, @Nullable String key) {
         try {
             SSLContext made = SSLContext.getInstance("TLS");

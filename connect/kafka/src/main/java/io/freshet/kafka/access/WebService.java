@@ -34,7 +34,7 @@ public final class WebService implements AutoCloseable {
     private final @Nullable String authorization;
     private final HttpClient client;
 
-    /** The authorities are a file of those that may vouch for it, or null for the machine's. */
+    /** The authorities are a file of those that may certify it, or null for the machine's. */
     public WebService(String url, @Nullable String authorities, @Nullable String user, String password) {
         this.url = url;
         this.authorization = user == null

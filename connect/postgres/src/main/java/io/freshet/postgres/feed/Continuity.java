@@ -82,7 +82,7 @@ final class Continuity {
         boolean primaryProves = !primary.isEmpty() && proves(primary.getFirst(), origin, log);
         if (proves(own, origin, log)
                 || (primaryProves && !followed.isEmpty())
-                || isVouchedFor(own, survey, origin, log)) {
+                || isValidated(own, survey, origin, log)) {
             return;
         }
         if (primaryProves) {
@@ -131,7 +131,7 @@ final class Continuity {
             boolean watched = bench.servers().isProven(seen);
             if (own == null
                     || run == own.startedAt()
-                    || (watched && origin.vouchesFor(run, seen.standby(), Long.MAX_VALUE))
+                    || (watched && origin.validates(run, seen.standby(), Long.MAX_VALUE))
                     || !seen.timeline().equals(origin.timeline())
                     || seen.history().isRivalOf(origin.history())) {
                 continue;
@@ -162,7 +162,7 @@ final class Continuity {
         }
         weighed.put(run, shared);
         long needed = lastTaken(bench.log());
-        return shared >= needed && !origin.vouchesFor(run, true, needed) ? origin.seeing(run, shared) : origin;
+        return shared >= needed && !origin.validates(run, true, needed) ? origin.seeing(run, shared) : origin;
     }
 
     private Sighting own(Survey survey, Session control) throws SQLException, Stall {
@@ -224,7 +224,7 @@ final class Continuity {
         Slot.State slot = seen.slot();
         long needed = lastTaken(log);
         return hasLastCommit(seen, log)
-                || (bench.servers().isProven(seen) && origin.vouchesFor(seen.startedAt(), seen.standby(), needed))
+                || (bench.servers().isProven(seen) && origin.validates(seen.startedAt(), seen.standby(), needed))
                 || (slot != null && slot.confirmed() >= needed)
                 || hasLogPast(seen, needed, log)
                 || hasWaymark(seen, needed, origin)
@@ -261,7 +261,7 @@ final class Continuity {
     }
 
     /** Whether another standby has a proof, and the same log as this server at a later position. */
-    private boolean isVouchedFor(Sighting own, Survey survey, Provenance origin, Standing log)
+    private boolean isValidated(Sighting own, Survey survey, Provenance origin, Standing log)
             throws SQLException, Stall {
         for (Sighting other : survey.answering()) {
             if (other.standby()

@@ -130,7 +130,7 @@ record Provenance(
     }
 
     /** Whether a run is known to have the log's history up to a position. Earlier releases kept no reach for standbys. */
-    boolean vouchesFor(long run, boolean standby, long position) {
+    boolean validates(long run, boolean standby, long position) {
         return hasSeen(run) && knownReaches().getOrDefault(run, standby ? -1 : ALL) >= position;
     }
 

@@ -56,8 +56,8 @@ public final class LibpqTls extends WrappedFactory {
     }
 
     /**
-     * Where libpq would go on unchecked, for want of the file or without TLS, an authority that the URL names is still insisted
-     * on: the file may be missing on just one of the cluster's machines.
+     * Where libpq would go on unchecked, for want of the file or without TLS, an authority that the URL names is still
+     * required: the file may be missing on just one of the cluster's machines.
      */
     private TrustManager trust() throws IOException, GeneralSecurityException {
         Optional<String> named = get(UrlParameter.SSLROOTCERT);

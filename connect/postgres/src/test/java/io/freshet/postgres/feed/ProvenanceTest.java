@@ -31,28 +31,28 @@ class ProvenanceTest {
             @Nullable List<Long> runs) {}
 
     @Test
-    void aStandbyVouchesOnlyAsFarAsItWasReadOrCompared() {
-        assertThat(origin.vouchesFor(SECOND, true, 20)).isTrue();
-        assertThat(origin.vouchesFor(SECOND, true, 21)).isFalse();
-        assertThat(origin.vouchesFor(SECOND, false, 21)).as("once promoted").isFalse();
-        assertThat(origin.vouchesFor(FIRST, true, 99)).isTrue();
+    void aStandbyValidatesOnlyAsFarAsItWasReadOrCompared() {
+        assertThat(origin.validates(SECOND, true, 20)).isTrue();
+        assertThat(origin.validates(SECOND, true, 21)).isFalse();
+        assertThat(origin.validates(SECOND, false, 21)).as("once promoted").isFalse();
+        assertThat(origin.validates(FIRST, true, 99)).isTrue();
 
         Codec<Provenance> codec = Codec.of(Provenance.class);
         Provenance moved = codec.decode(codec.encode(origin.readFrom(SECOND, 30)));
-        assertThat(moved.vouchesFor(FIRST, true, 30)).isTrue();
-        assertThat(moved.vouchesFor(FIRST, true, 31)).isFalse();
-        assertThat(moved.vouchesFor(SECOND, true, 99)).isTrue();
-        assertThat(moved.vouchesFor(PRIMARY, false, 99)).isTrue();
+        assertThat(moved.validates(FIRST, true, 30)).isTrue();
+        assertThat(moved.validates(FIRST, true, 31)).isFalse();
+        assertThat(moved.validates(SECOND, true, 99)).isTrue();
+        assertThat(moved.validates(PRIMARY, false, 99)).isTrue();
     }
 
     @Test
-    void ofAnEarlierReleasesRunsOnlyPrimariesVouch() {
+    void ofAnEarlierReleasesRunsOnlyPrimariesValidate() {
         Provenance earlier = Provenance.of(Codec.of(EarlierOrigin.class)
                 .decode(Codec.of(Earlier.class)
                         .encode(new Earlier(TIMELINE, 0, new byte[0], 10, new byte[0], List.of(PRIMARY, FIRST))))
                 .converted());
-        assertThat(earlier.vouchesFor(PRIMARY, false, 10)).isTrue();
-        assertThat(earlier.vouchesFor(FIRST, true, 10)).isFalse();
+        assertThat(earlier.validates(PRIMARY, false, 10)).isTrue();
+        assertThat(earlier.validates(FIRST, true, 10)).isFalse();
     }
 
     @Test
@@ -62,6 +62,6 @@ class ProvenanceTest {
             later = later.seeing(run, 20);
         }
         assertThat(later.hasSeen(SECOND)).isFalse();
-        assertThat(later.vouchesFor(FIRST, true, 99)).isTrue();
+        assertThat(later.validates(FIRST, true, 99)).isTrue();
     }
 }

@@ -33,7 +33,7 @@ public final class PrimaryProbe implements SourceProbe {
     private final Map<Long, Question> questions = new LinkedHashMap<>();
     private final Map<Long, Runnable> freeing = new HashMap<>();
     private @Nullable Bookmark bookmark;
-    private boolean insists;
+    private boolean hasRequirement;
     private boolean forgotten;
     private Consumer<TableDef> onOverdueFence = _ -> {};
     private @Nullable Consumer<List<BigTransaction>> onBigTransactions;
@@ -80,8 +80,8 @@ public final class PrimaryProbe implements SourceProbe {
     }
 
     @Override
-    public void insistOn(@Nullable Bookmark place) {
-        insists = true;
+    public void requireHistory(@Nullable Bookmark place) {
+        hasRequirement = true;
         bookmark = place;
         forgotten = false;
         link.send(new ProbeProtocol.Recall(place));
@@ -129,8 +129,8 @@ public final class PrimaryProbe implements SourceProbe {
     }
 
     @Override
-    public void holdSeal(BigTransaction.Id id) {
-        link.send(new ProbeProtocol.HoldSeal(id));
+    public void deferSeal(BigTransaction.Id id) {
+        link.send(new ProbeProtocol.DeferSeal(id));
     }
 
     @Override
@@ -227,7 +227,7 @@ public final class PrimaryProbe implements SourceProbe {
     private final class Session implements LeaderLink.Listener<ProbeProtocol.Reply> {
         @Override
         public void onConnected(String leader) {
-            if (insists) {
+            if (hasRequirement) {
                 link.send(new ProbeProtocol.Recall(bookmark));
             }
             isWatchingBig = false;

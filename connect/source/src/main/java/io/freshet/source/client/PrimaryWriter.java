@@ -123,8 +123,8 @@ public final class PrimaryWriter implements SourceWriter {
         env.schedule(delay, () -> later(task));
     }
 
-    void tellInsisting(long transaction, boolean still) {
-        primary.tell(new WriterProtocol.Insists(transaction, still));
+    void tellLocking(long transaction, boolean still) {
+        primary.tell(new WriterProtocol.Locking(transaction, still));
     }
 
     Exchange send(RemoteTransaction transaction, long firstStep, List<Recorded> steps, WriterProtocol.Then then) {

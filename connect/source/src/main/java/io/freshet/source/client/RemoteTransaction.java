@@ -31,7 +31,7 @@ final class RemoteTransaction implements Transaction {
     /** A history that takes several requests can be spoiled between them, every time. */
     private static final int MAX_RERUNS = 5;
 
-    /** So its transaction insists once it has had to send it twice. */
+    /** So its transaction locks once it has had to send it twice. */
     private static final long STRUGGLING_PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
     private static final Duration SIGNAL_PERIOD = WriterProtocol.LONGEST_SILENCE.dividedBy(5);
@@ -49,10 +49,10 @@ final class RemoteTransaction implements Transaction {
     /** How many operations the primary's workspace holds. */
     private long keptSteps;
 
-    /** A position at which the answers of the first {@link #heldSteps} operations held. */
-    private @Nullable Long heldAt;
+    /** A position at which the answers of the first {@link #validSteps} operations held. */
+    private @Nullable Long validAt;
 
-    private long heldSteps;
+    private long validSteps;
     private @Nullable TransactionId id;
     private @Nullable Requester requester;
     private @Nullable Prepare prepare;
@@ -118,22 +118,22 @@ final class RemoteTransaction implements Transaction {
     }
 
     @Override
-    public void insist(Duration patience) {
+    public void lockFor(Duration patience) {
         if (patience.isZero() && patienceNanos > 0 && keptSteps > 0) {
-            writer.tellInsisting(number, false);
+            writer.tellLocking(number, false);
         }
         patienceNanos = patience.toNanos();
     }
 
-    private void keepInsisting() {
+    private void keepLocking() {
         if (isSignalling || abandoned || patienceNanos() == 0 || (inFlight == null && keptSteps == 0)) {
             return;
         }
         isSignalling = true;
-        writer.tellInsisting(number, true);
+        writer.tellLocking(number, true);
         writer.schedule(SIGNAL_PERIOD, () -> {
             isSignalling = false;
-            keepInsisting();
+            keepLocking();
         });
     }
 
@@ -198,8 +198,8 @@ final class RemoteTransaction implements Transaction {
     }
 
     @Override
-    public OptionalLong heldAt() {
-        return heldAt != null && heldSteps == history.size() ? OptionalLong.of(heldAt) : OptionalLong.empty();
+    public OptionalLong validAt() {
+        return validAt != null && validSteps == history.size() ? OptionalLong.of(validAt) : OptionalLong.empty();
     }
 
     @Override
@@ -271,8 +271,8 @@ final class RemoteTransaction implements Transaction {
             answers.add(() -> answer(call, result));
         }
         if (callsInFlight > 0) {
-            heldAt = done.heldAt();
-            heldSteps = history.size();
+            validAt = done.validAt();
+            validSteps = history.size();
         }
         answers.forEach(Runnable::run);
         sendNext();
@@ -286,7 +286,7 @@ final class RemoteTransaction implements Transaction {
         committed = error.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN;
         if (error.state() != SqlState.SERIALIZATION_FAILURE) {
             // It may come from a later row.
-            heldAt = null;
+            validAt = null;
         }
         rememberFailure(effects, error);
         history.closeSpool();
@@ -358,7 +358,7 @@ final class RemoteTransaction implements Transaction {
         } else {
             sendSteps();
         }
-        keepInsisting();
+        keepLocking();
     }
 
     private void sendSpilled() {
@@ -372,7 +372,7 @@ final class RemoteTransaction implements Transaction {
         }
     }
 
-    /** Its last answer vouched for all the earlier ones, so there is nothing left to check. */
+    /** Its last answer validated all the earlier ones, so there is nothing left to check. */
     private void endReadOnly(Call commit) {
         if (keptSteps > 0) {
             dropWorkspace();

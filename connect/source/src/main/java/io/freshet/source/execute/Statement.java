@@ -55,7 +55,7 @@ public final class Statement {
         return template instanceof WriterProtocol.DropTemplate;
     }
 
-    /** The table's definition, if the statement vouches that the catalog has it. */
+    /** The table's definition, if the statement says that the catalog has it. */
     public @Nullable TableDef announced() {
         return isFence() || template instanceof WriterProtocol.AlterTemplate ? template.table() : null;
     }

@@ -140,11 +140,11 @@ public final class Workspace {
 
     /**
      * Why the transaction can't go on, if it inserted rows without a column that has since been added as NOT NULL, or
-     * if its answer {@code vouches} for its past, and it has used a table or a column that has since been dropped.
+     * if its answer {@code validates} its past, and it has used a table or a column that has since been dropped.
      */
-    public @Nullable SqlError refusalAfterDdl(boolean vouches) {
+    public @Nullable SqlError refusalAfterDdl(boolean validates) {
         for (TableWork work : tables) {
-            SqlError refusal = vouches ? work.refusalOfPast() : null;
+            SqlError refusal = validates ? work.refusalOfPast() : null;
             refusal = refusal == null ? work.refusalOfInserts() : refusal;
             if (refusal != null) {
                 return refusal;
@@ -173,7 +173,7 @@ public final class Workspace {
         return work == null ? null : fenceOf(work);
     }
 
-    /** Whether it restarts the serial numbers of a table whose changes are to be held, which a fence can't hold with them. */
+    /** Whether it restarts the serial numbers of a table whose changes are to be staged, which a fence can't stage with them. */
     public boolean holdsRestart() {
         for (TableWork work : tables) {
             if (isHeld(work)
@@ -185,7 +185,7 @@ public final class Workspace {
         return false;
     }
 
-    /** Whether the changes that its fences are to hold are too many for that. */
+    /** Whether the changes that its fences are to stage are too many for that. */
     public boolean holdsTooMuch() {
         long rows = 0;
         long bytes = 0;
@@ -218,7 +218,7 @@ public final class Workspace {
                 .toArray();
     }
 
-    /** The net changes that no fence is to hold. Nothing may touch the workspace or what it covers until they have all been read. */
+    /** The net changes that no fence is to stage. Nothing may touch the workspace or what it covers until they have all been read. */
     public NetChanges changes() {
         for (TableWork work : tables) {
             if (isHeld(work)) {
@@ -300,7 +300,7 @@ public final class Workspace {
         }
     }
 
-    /** A new table's rows are held with the others only if all are few. Otherwise they are committed, and nobody sees them yet. */
+    /** A new table's rows are staged with the others only if all are few. Otherwise they are committed, and nobody sees them yet. */
     private @Nullable TableDef fenceOf(TableWork work) {
         TableDef fence = work.fence();
         return fence == null || (fence.isTentative() && !isSmall()) ? null : fence;

@@ -18,8 +18,8 @@ public sealed interface LogEntry {
      *
      * @param ends where each transaction's changes end
      * @param changes in the format of {@link Changes}; a transaction changes a key once, unless it empties the table
-     * @param completes if given, the entry has only a joint transaction's held rows, and its others are at this position
-     * @param joint if given, the entry has only the held rows of the joint transaction of this number
+     * @param completes if given, the entry has only a joint transaction's staged rows, and its others are at this position
+     * @param joint if given, the entry has only the staged rows of the joint transaction of this number
      */
     @Tag(1)
     record Commits(

@@ -260,9 +260,9 @@ final class Follower {
         }
     }
 
-    private void receive(List<CommittedEntry> entries, boolean vouched) {
+    private void receive(List<CommittedEntry> entries, boolean validated) {
         boolean isFurthest = log.received().equals(witnessed);
-        replica.receive(entries, vouched);
+        replica.receive(entries, validated);
         if (isFurthest) {
             witnessed = log.received();
         }

@@ -142,7 +142,7 @@ final class LogRead implements ActiveRead {
         return new ReadProtocol.LogChunk(tables, transactions, isLast ? null : new ReadProtocol.ReadLog(step.rest));
     }
 
-    /** Whether these changes were logged ahead of their transaction's held rows. */
+    /** Whether these changes were logged ahead of their transaction's staged rows. */
     private static boolean isAhead(byte[] changes, long position, List<TableDef> filled) {
         for (TableDef table : filled) {
             if (Objects.equals(table.notes().filledAt(), position)) {

@@ -15,16 +15,16 @@ import org.jspecify.annotations.Nullable;
 final class PeerFeed implements Link.Listener<FeedProtocol.Request> {
     private final Link<FeedProtocol.Reply> link;
     private final ReplicaLog log;
-    private final BooleanSupplier vouchedFor;
+    private final BooleanSupplier isValidated;
     private final EntryReader reader;
     private final FeedPace pace;
     private @Nullable LogPoint sent;
     private boolean tailing;
 
-    PeerFeed(Env env, Link<FeedProtocol.Reply> link, ReplicaLog log, BooleanSupplier vouchedFor) {
+    PeerFeed(Env env, Link<FeedProtocol.Reply> link, ReplicaLog log, BooleanSupplier isValidated) {
         this.link = link;
         this.log = log;
-        this.vouchedFor = vouchedFor;
+        this.isValidated = isValidated;
         this.reader = new EntryReader(log, this::onWritable);
         this.pace = new FeedPace(env, link.peer(), this::onWritable);
     }
@@ -43,10 +43,10 @@ final class PeerFeed implements Link.Listener<FeedProtocol.Request> {
                     FeedProtocol.Witness _,
                     FeedProtocol.Extent _ -> null;
         };
-        if (request instanceof FeedProtocol.Extent && vouchedFor.getAsBoolean()) {
+        if (request instanceof FeedProtocol.Extent && isValidated.getAsBoolean()) {
             link.send(new FeedProtocol.Kept(
                     log.marks().getFirst().head(), log.received().sequence()));
-        } else if (sent != null && vouchedFor.getAsBoolean()) {
+        } else if (sent != null && isValidated.getAsBoolean()) {
             if (request instanceof FeedProtocol.Past) {
                 link.send(new FeedProtocol.Ages(log.marks().stream()
                         .map(mark -> new FeedProtocol.Age(mark.sequence(), log.nowMicros() - mark.wallMicros()))
@@ -69,7 +69,7 @@ final class PeerFeed implements Link.Listener<FeedProtocol.Request> {
         }
     }
 
-    /** Like the primary's empty answer, this vouches for the tail's log, so it is sent only if that equals this one. */
+    /** Like the primary's empty answer, this validates the tail's log, so it is sent only if that equals this one. */
     void beat() {
         if (tailing && log.received().equals(sent) && link.isWritable()) {
             link.send(new FeedProtocol.Entries(List.of()));

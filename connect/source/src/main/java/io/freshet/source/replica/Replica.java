@@ -44,8 +44,8 @@ public final class Replica {
     private final Replayer replayer;
     private Database database;
     private @Nullable Follower follower;
-    /** A disk may hold another history, so nothing is served until the primary has vouched for the log. */
-    private boolean vouchedFor;
+    /** A disk may hold another history, so nothing is served until the primary has validated the log. */
+    private boolean isValidated;
 
     /** Set while {@link #database} has no tables and only keeps its place in the log, because it can't be trusted. */
     private @Nullable Recopy recopy;
@@ -121,7 +121,7 @@ public final class Replica {
 
     /** The last position that may be read, or -1 if none may. */
     long readable() {
-        return vouchedFor && recopy == null ? database.point().head() : -1;
+        return isValidated && recopy == null ? database.point().head() : -1;
     }
 
     /**
@@ -132,10 +132,10 @@ public final class Replica {
         return builtIn || selection.tables().stream().allMatch(table -> database.defines(table.tableId()));
     }
 
-    /** Takes the next entries of the log. They are {@code vouched} for by the primary, or by a replica that it feeds. */
-    void receive(List<CommittedEntry> entries, boolean vouched) {
+    /** Takes the next entries of the log. They are {@code validated} by the primary, or by a replica that it feeds. */
+    void receive(List<CommittedEntry> entries, boolean validated) {
         entries.forEach(log::append);
-        vouchedFor |= vouched;
+        isValidated |= validated;
         peers.forEach(PeerFeed::onReceived);
         replayer.onReceived();
     }
@@ -186,7 +186,7 @@ public final class Replica {
         }
         database = replacement;
         housekeeper.wake();
-        vouchedFor = false;
+        isValidated = false;
         forgetReadsInProgress();
         checkpoints.invalidate();
     }
@@ -203,7 +203,7 @@ public final class Replica {
 
     /** Stops serving, while the log up to the database is fetched again. */
     void suspend() {
-        vouchedFor = false;
+        isValidated = false;
         forgetReadsInProgress();
         log.truncateAfter(database.point());
     }
@@ -212,7 +212,7 @@ public final class Replica {
     private void takeRecopied() {
         Database copied = recopy == null ? null : recopy.copied();
         if (copied != null
-                && vouchedFor
+                && isValidated
                 && copied.point().sequence() <= database.point().sequence()) {
             recopy = null;
             database = copied;
@@ -231,7 +231,7 @@ public final class Replica {
             return;
         }
         checkpoints.keepUp(database, Math.min(readers.neededAfter(), pusher.neededAfter()));
-        if (log.isDamagedUpTo(database.point()) && vouchedFor && env.nanoTime() - nextMendingNanos >= 0) {
+        if (log.isDamagedUpTo(database.point()) && isValidated && env.nanoTime() - nextMendingNanos >= 0) {
             LOG.warn("The kept log is damaged, and will be fetched again from another replica. Check the disk.");
             nextMendingNanos = env.nanoTime() + MENDING_PAUSE.toNanos();
             follower.mendPast();
@@ -274,7 +274,7 @@ public final class Replica {
     }
 
     private Link.Listener<FeedProtocol.Request> acceptPeer(Link<FeedProtocol.Reply> link) {
-        peers.add(new PeerFeed(env, link, log, () -> vouchedFor));
+        peers.add(new PeerFeed(env, link, log, () -> isValidated));
         return peers.getLast();
     }
 

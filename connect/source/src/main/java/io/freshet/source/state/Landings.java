@@ -3,7 +3,7 @@ package io.freshet.source.state;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.List;
 
-/** Where the held rows of the latest joint transactions have landed. Their gateways ask afterwards, perhaps another primary. */
+/** Where the staged rows of the latest joint transactions have landed. Their gateways ask afterwards, perhaps another primary. */
 public final class Landings {
     private static final int KEPT = 1024;
 

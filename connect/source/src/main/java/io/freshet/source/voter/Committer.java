@@ -90,8 +90,8 @@ final class Committer {
      * Answers a job whose transaction goes on. The counts of writes need no quorum, since the commit will run or check
      * them again, so they wait only if they could betray a transaction that is not yet acknowledged.
      */
-    void answerOpen(Submission submission, Job job, boolean isKept, long heldAt) {
-        Runnable answer = () -> submission.answerOpen(job.effects(), isKept, heldAt);
+    void answerOpen(Submission submission, Job job, boolean isKept, long validAt) {
+        Runnable answer = () -> submission.answerOpen(job.effects(), isKept, validAt);
         if (!submission.reads() && job.workspace().observed() <= acknowledgements.acknowledged()) {
             answer.run();
         } else {
@@ -171,7 +171,7 @@ final class Committer {
                 || fences.stream()
                         .filter(Committer::isJoint)
                         .anyMatch(fence -> other.isTouchedBy(
-                                Changes.of(fence.notes().held().bytes())));
+                                Changes.of(fence.notes().staged().bytes())));
     }
 
     /** Logs a commit's fences and serial numbers around the entry that {@code log} gives it, all in this turn. */
@@ -205,7 +205,7 @@ final class Committer {
         }
     }
 
-    /** New tables' rows that are not held are listed with those that are. So nothing else may change them until those have landed. */
+    /** New tables' rows that are not staged are listed with those that are. So nothing else may change them until those have landed. */
     private void fenceFilledTables(Workspace workspace, List<TableNotes> holding) {
         if (unlanded(holding).length() == 0) {
             return;
@@ -227,9 +227,9 @@ final class Committer {
             if (!isJoint(fence)) {
                 return fence;
             }
-            RowBuilder held = new RowBuilder();
-            append(workspace.changesOf(fence.id()), held);
-            return fence.with(fence.notes().withJoint(fence.notes().joint(), Datum.of(held.toBytes())));
+            RowBuilder staged = new RowBuilder();
+            append(workspace.changesOf(fence.id()), staged);
+            return fence.with(fence.notes().withJoint(fence.notes().joint(), Datum.of(staged.toBytes())));
         });
         return fences;
     }
@@ -279,16 +279,16 @@ final class Committer {
         // New tables whose changes cancel each other have taken no position.
         boolean isAll = completed == null || completed > proposer.head();
         long joint = holding.getFirst().joint();
-        proposer.appendHeld(landing, joint, isAll ? null : completed);
+        proposer.appendStaged(landing, joint, isAll ? null : completed);
         context.recentWrites().landings().add(joint, proposer.head());
         proposer.whenAcknowledged(() -> {});
     }
 
-    /** Nothing else can have changed held rows, so they have either all landed, with the news of another table, or none has. */
+    /** Nothing else can have changed staged rows, so they have either all landed, with the news of another table, or none has. */
     private RowBuilder unlanded(List<TableNotes> holding) {
         Map<Map.Entry<Long, Slice>, Optional<Slice>> outcome = new LinkedHashMap<>();
         for (TableNotes notes : holding) {
-            Changes.of(notes.held().bytes())
+            Changes.of(notes.staged().bytes())
                     .forEach((table, key, _, row) -> outcome.put(Map.entry(table, key), Optional.ofNullable(row)));
         }
         RowBuilder landing = new RowBuilder();
@@ -347,9 +347,9 @@ final class Committer {
 
     private @Nullable SqlError refusalOf(Submission submission, Job job) {
         SqlError error = job.error() == null ? capacity.refusalOf(job.workspace()) : job.error();
-        // A source that is only read gets no commit, so a read's answer must vouch for the earlier ones too.
-        boolean vouches = submission.commitsWrites() || submission.reads();
-        error = error == null ? job.workspace().refusalAfterDdl(vouches) : error;
+        // A source that is only read gets no commit, so a read's answer must validate the earlier ones too.
+        boolean validates = submission.commitsWrites() || submission.reads();
+        error = error == null ? job.workspace().refusalAfterDdl(validates) : error;
         return error == null ? refusalOfFences(job.workspace()) : error;
     }
 

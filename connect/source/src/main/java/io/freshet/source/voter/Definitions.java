@@ -59,13 +59,13 @@ final class Definitions {
         }
     }
 
-    /** Whether this definition of the catalog's ends a fence that holds rows. */
+    /** Whether this definition of the catalog's ends a fence that stages rows. */
     boolean decides(TableDef table) {
         TableDef known = logged(table.id());
         return known != null && known.notes().joint() != 0 && known.generation() < table.generation();
     }
 
-    /** The joint transaction whose held rows this definition of the catalog's shows to be committed, or 0. A new table does by being there. */
+    /** The joint transaction whose staged rows this definition of the catalog's shows to be committed, or 0. A new table does by being there. */
     long commits(TableDef table) {
         long joint = notes(table.id()).joint();
         return decides(table) && (latest(table.id()) == null || table.notes().joint() == joint) ? joint : 0;
@@ -84,7 +84,7 @@ final class Definitions {
         TableDef known = latest(table.id());
         TableNotes notes = notes(table.id());
         if (known == null || known.generation() <= table.fenced().generation()) {
-            notes = notes.withJoint(table.notes().joint(), table.notes().held());
+            notes = notes.withJoint(table.notes().joint(), table.notes().staged());
         }
         if (known == null) {
             notes = notes.withFilledAt(table.notes().filledAt());

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * The tables whose DDL has passed this source, and may or may not have committed in the catalog. Nothing can tell which
  * plans are still valid, so requests on such a table wait for the news. If its gateway brings none, the controller is asked.
  * It is also asked about tentative tables, whose rows are committed ahead of the catalog. No request waits for those,
- * unless their rows are held.
+ * unless their rows are staged.
  */
 final class Fences {
     private static final Duration PERIOD = Duration.ofMillis(250);
@@ -75,7 +75,7 @@ final class Fences {
         }
 
         /**
-         * News passes, and so does DDL where the catalog can choose between it and this one's. Transactions with held rows take
+         * News passes, and so does DDL where the catalog can choose between it and this one's. Transactions with staged rows take
          * turns. A table that such a transaction has only read may be read.
          */
         private boolean letsPass(Submission submission, @Nullable Workspace kept) {
@@ -95,7 +95,7 @@ final class Fences {
                 return true;
             }
             return holder != 0
-                    && table.notes().held().bytes().length == 0
+                    && table.notes().staged().bytes().length == 0
                     && statements.stream().allMatch(Statement::isRead)
                     && (kept == null || !kept.writes(table.id()));
         }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides between a commit and the open transactions that it touches. It waits for an earlier job of the {@link Lane}, or an earlier
- * transaction that insists, and spoils any other. So the earliest never conflicts, however long it takes. Whoever waits guards nothing, so
+ * transaction that locks, and spoils any other. So the earliest never conflicts, however long it takes. Whoever waits guards nothing, so
  * there is no deadlock, and nobody waits for a transaction that it doesn't touch.
  */
 final class Guards {
@@ -43,21 +43,21 @@ final class Guards {
                 return job.workspace();
             }
         }
-        return kept.insistingBefore(commit, age, touches);
+        return kept.lockingBefore(commit, age, touches);
     }
 
-    /** What a request must wait for before it starts: DDL on its tables or, if it takes turns, another that insists on them. */
+    /** What a request must wait for before it starts: DDL on its tables or, if it takes turns, another that has locked them. */
     @Nullable
     Workspace blockerOfStart(Submission request) {
-        boolean takesTurns = request.startsInsisting();
+        boolean takesTurns = request.startsLocking();
         for (LaneJob job : jobs) {
-            if ((job.fences || (takesTurns && job.submission.insists()))
+            if ((job.fences || (takesTurns && job.submission.isLocking()))
                     && isAwaited(job)
                     && job.sharesTableWith(request, kept.peek(request.transaction()))) {
                 return job.workspace();
             }
         }
-        return takesTurns ? kept.insistingBefore(request, Long.MAX_VALUE, other -> other.usesAny(request::uses)) : null;
+        return takesTurns ? kept.lockingBefore(request, Long.MAX_VALUE, other -> other.usesAny(request::uses)) : null;
     }
 
     /** Spoils the other jobs for which a commit that goes ahead has a reason. */
@@ -122,7 +122,7 @@ final class Guards {
     }
 
     private boolean isAwaited(Workspace workspace) {
-        return kept.insists(workspace)
+        return kept.isLocking(workspace)
                 || jobs.stream().anyMatch(job -> job.workspace().equals(workspace) && isAwaited(job));
     }
 

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The workspaces of long transactions between their requests. Another's commit spoils one rather than wait for it, unless
- * its transaction {@linkplain io.freshet.source.Transaction#insist insists}.
+ * its transaction {@linkplain io.freshet.source.Transaction#lockFor locks}.
  */
 final class KeptWorkspaces {
     private static final SqlError PRIMARY_CHANGED = new SqlError(
@@ -33,10 +33,10 @@ final class KeptWorkspaces {
     private final Map<Submission.Owner, Workspace> valid = new LinkedHashMap<>();
     private final Map<Submission.Owner, SqlError> spoiled = new LinkedHashMap<>();
 
-    private final Map<Submission.Owner, Insisting> insisting = new LinkedHashMap<>();
+    private final Map<Submission.Owner, Lock> locking = new LinkedHashMap<>();
 
     /** @param age see {@link LaneJob#age} */
-    private record Insisting(long age, Timer endOfPatience) {}
+    private record Lock(long age, Timer endOfPatience) {}
 
     /** @param onYielded lets the commits that wait try again, later */
     KeptWorkspaces(Env env, Runnable onYielded) {
@@ -47,23 +47,23 @@ final class KeptWorkspaces {
     void keep(Submission submission, Workspace workspace, long age) {
         Submission.Owner transaction = submission.transaction();
         valid.put(transaction, workspace);
-        if (submission.insists()) {
-            endInsisting(transaction);
-            insistUntil(transaction, age, env.nanoTime() + submission.run().patienceNanos());
+        if (submission.isLocking()) {
+            unlock(transaction);
+            lockUntil(transaction, age, env.nanoTime() + submission.run().patienceNanos());
         }
     }
 
-    private void insistUntil(Submission.Owner transaction, long age, long endNanos) {
+    private void lockUntil(Submission.Owner transaction, long age, long endNanos) {
         long now = env.nanoTime();
         long left = Math.min(
                 endNanos - now, transaction.session().heardNanos() + WriterProtocol.LONGEST_SILENCE.toNanos() - now);
-        Runnable next = left > 0 ? () -> insistUntil(transaction, age, endNanos) : () -> giveWay(transaction);
-        insisting.put(transaction, new Insisting(age, env.schedule(Duration.ofNanos(Math.max(0, left)), next)));
+        Runnable next = left > 0 ? () -> lockUntil(transaction, age, endNanos) : () -> giveWay(transaction);
+        locking.put(transaction, new Lock(age, env.schedule(Duration.ofNanos(Math.max(0, left)), next)));
     }
 
     /** Lets others' commits go ahead of the transaction, until its next request. */
     void giveWay(Submission.Owner transaction) {
-        endInsisting(transaction);
+        unlock(transaction);
         onYielded.run();
     }
 
@@ -83,7 +83,7 @@ final class KeptWorkspaces {
     /** Hands back the workspace, if it is still valid. */
     @Nullable
     Workspace take(Submission.Owner transaction) {
-        endInsisting(transaction);
+        unlock(transaction);
         return valid.remove(transaction);
     }
 
@@ -114,7 +114,7 @@ final class KeptWorkspaces {
             SqlError reason = reasons.apply(kept.getValue());
             if (reason != null) {
                 spoil(kept.getKey(), reason);
-                if (insisting.containsKey(kept.getKey())) {
+                if (locking.containsKey(kept.getKey())) {
                     giveWay(kept.getKey());
                 }
             }
@@ -125,32 +125,32 @@ final class KeptWorkspaces {
     void forget(Predicate<Submission.Owner> which) {
         valid.keySet().removeIf(which);
         spoiled.keySet().removeIf(which);
-        for (Submission.Owner gone : insisting.keySet().stream().filter(which).toList()) {
-            endInsisting(gone);
+        for (Submission.Owner gone : locking.keySet().stream().filter(which).toList()) {
+            unlock(gone);
             onYielded.run();
         }
     }
 
     /** The age of a request that goes on in a kept workspace. */
     long ageOf(Submission next) {
-        Insisting since = insisting.get(next.transaction());
+        Lock since = locking.get(next.transaction());
         return since == null ? next.arrival() : since.age;
     }
 
-    boolean insists(Workspace workspace) {
-        return insisting.keySet().stream().anyMatch(transaction -> workspace.equals(valid.get(transaction)));
+    boolean isLocking(Workspace workspace) {
+        return locking.keySet().stream().anyMatch(transaction -> workspace.equals(valid.get(transaction)));
     }
 
     /**
-     * The workspace of an earlier transaction that insists, if any passes the test. Two that insist and have both begun don't wait for each
+     * The workspace of an earlier transaction that locks, if any passes the test. Two that lock and have both begun don't wait for each
      * other.
      */
     @Nullable
-    Workspace insistingBefore(@Nullable Submission other, long age, Predicate<Workspace> test) {
-        if (insisting.isEmpty() || (other != null && other.insists() && !other.startsInsisting())) {
+    Workspace lockingBefore(@Nullable Submission other, long age, Predicate<Workspace> test) {
+        if (locking.isEmpty() || (other != null && other.isLocking() && !other.startsLocking())) {
             return null;
         }
-        for (Map.Entry<Submission.Owner, Insisting> each : insisting.entrySet()) {
+        for (Map.Entry<Submission.Owner, Lock> each : locking.entrySet()) {
             Workspace workspace = valid.get(each.getKey());
             if (workspace != null
                     && each.getValue().age < age
@@ -162,8 +162,8 @@ final class KeptWorkspaces {
         return null;
     }
 
-    private void endInsisting(Submission.Owner transaction) {
-        Insisting ended = insisting.remove(transaction);
+    private void unlock(Submission.Owner transaction) {
+        Lock ended = locking.remove(transaction);
         if (ended != null) {
             ended.endOfPatience.cancel();
         }

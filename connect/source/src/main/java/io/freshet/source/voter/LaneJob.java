@@ -14,7 +14,7 @@ final class LaneJob {
 
     final Submission submission;
 
-    /** Its place among the requests by their arrival. A transaction that insists keeps that of the request with which it began to. */
+    /** Its place among the requests by their arrival. A transaction that locks keeps that of the request with which it began to. */
     final long age;
 
     /** Whether it commits DDL, and so has its tables to itself. */
@@ -23,7 +23,7 @@ final class LaneJob {
     Job job;
     int turns;
 
-    /** If it insists from its first step, until when it lets earlier commits to its tables go first. */
+    /** If it locks from its first step, until when it lets earlier commits to its tables go first. */
     long defersUntilNanos;
 
     /** Whether its steps have all run. */
@@ -95,6 +95,6 @@ final class LaneJob {
     boolean yields() {
         return (spoiled || job.onlyReadsAnImage() || job.seeksKeysOfLastRead())
                 && !submission.commitsWrites()
-                && !submission.insists();
+                && !submission.isLocking();
     }
 }

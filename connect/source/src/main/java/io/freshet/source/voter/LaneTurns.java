@@ -189,7 +189,7 @@ final class LaneTurns {
         return jobs.stream().allMatch(job -> job.bigCommit == null || job.bigCommit.isNamed());
     }
 
-    /** DDL waits for all that use its tables. One that insists would be spoiled by an earlier commit, so it lets those go first for a while. */
+    /** DDL waits for all that use its tables. One that locks would be spoiled by an earlier commit, so it lets those go first for a while. */
     private boolean mayBegin(LaneJob job) {
         boolean defers = job.defersUntilNanos - env.nanoTime() > 0;
         if (!job.fences && !defers) {

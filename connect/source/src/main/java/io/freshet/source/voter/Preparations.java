@@ -26,7 +26,7 @@ final class Preparations {
     private static final Duration PERIOD = Duration.ofMillis(100);
 
     /** The controller has so long to answer the first report of a transaction. */
-    private static final Duration FIRST_HOLD = Duration.ofSeconds(1);
+    private static final Duration FIRST_DELAY = Duration.ofSeconds(1);
 
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(60);
 
@@ -44,7 +44,7 @@ final class Preparations {
         private final Runnable onFree;
         private long begunNanos = env.nanoTime();
         private BigTransaction state;
-        private long heldUntilNanos = begunNanos + (watchers.isEmpty() ? 0 : FIRST_HOLD.toNanos());
+        private long deferredUntilNanos = begunNanos + (watchers.isEmpty() ? 0 : FIRST_DELAY.toNanos());
         private long lastNanos;
         private boolean isReleased;
 
@@ -58,7 +58,7 @@ final class Preparations {
             state = new BigTransaction(state.id(), tables, rows, 0, state.loggedThrough(), false);
             begunNanos = env.nanoTime();
             if (!watchers.isEmpty()) {
-                heldUntilNanos = Math.max(heldUntilNanos, begunNanos + FIRST_HOLD.toNanos());
+                deferredUntilNanos = Math.max(deferredUntilNanos, begunNanos + FIRST_DELAY.toNanos());
             }
             report();
         }
@@ -77,7 +77,7 @@ final class Preparations {
         /** Whether the seal must wait. Ask only once the last piece is logged. */
         boolean holdsSeal() {
             long now = env.nanoTime();
-            return !isReleased && heldUntilNanos - now > 0 && lastNanos - now > 0;
+            return !isReleased && deferredUntilNanos - now > 0 && lastNanos - now > 0;
         }
 
         void end() {
@@ -101,7 +101,7 @@ final class Preparations {
             case ON -> workspace.hasWrites();
             case OFF -> false;
         };
-        // No view reads a table that is new, and rows that a fence holds are few.
+        // No view reads a table that is new, and rows that a fence stages are few.
         return asked && ClusterVersion.spoken() >= 7 && workspace.fences().isEmpty();
     }
 
@@ -128,10 +128,10 @@ final class Preparations {
         return () -> watchers.remove(watcher);
     }
 
-    void hold(BigTransaction.Id id) {
+    void deferSeal(BigTransaction.Id id) {
         Preparation preparation = open.get(id);
         if (preparation != null) {
-            preparation.heldUntilNanos = env.nanoTime() + SourceProbe.SEAL_HOLD.toNanos();
+            preparation.deferredUntilNanos = env.nanoTime() + SourceProbe.SEAL_DELAY.toNanos();
         }
     }
 

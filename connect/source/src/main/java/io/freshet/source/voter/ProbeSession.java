@@ -69,8 +69,8 @@ final class ProbeSession implements Link.Listener<ProbeProtocol.Request> {
                 unwatchBig.run();
                 unwatchBig = scheduler.preparations().watch(open -> link.send(new ProbeProtocol.BigTransactions(open)));
             }
-            case ProbeProtocol.HoldSeal(BigTransaction.Id id) ->
-                scheduler.preparations().hold(id);
+            case ProbeProtocol.DeferSeal(BigTransaction.Id id) ->
+                scheduler.preparations().deferSeal(id);
             case ProbeProtocol.ReleaseSeal(BigTransaction.Id id) ->
                 scheduler.preparations().release(id);
             case ProbeProtocol.Expire(ExpiryOrder order) -> scheduler.expire(order);

@@ -128,12 +128,12 @@ final class Proposer {
         return head;
     }
 
-    /** Appends held rows, as an entry of their own that names their transaction, and the position of its other rows if it has any. */
-    void appendHeld(RowBuilder held, long joint, @Nullable Long completed) {
+    /** Appends staged rows, as an entry of their own that names their transaction, and the position of its other rows if it has any. */
+    void appendStaged(RowBuilder staged, long joint, @Nullable Long completed) {
         flush();
         lands = ClusterVersion.spoken() >= 7 ? joint : null;
         completes = completed;
-        append(held, null);
+        append(staged, null);
         flush();
     }
 

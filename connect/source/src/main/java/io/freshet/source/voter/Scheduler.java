@@ -123,7 +123,7 @@ final class Scheduler {
         this.preparations = new Preparations(env);
         PrimaryParts parts =
                 new PrimaryParts(context, proposer, committer, kept, preparations, pace, roomForRows, slice);
-        this.lane = new Lane(env, storage, parts, this::holdBeforeLane, this::retry);
+        this.lane = new Lane(env, storage, parts, this::parkBeforeLane, this::retry);
         this.expiry = new ExpiryCommits(env, housekeeper, parts, lane, continuity::takesRequests);
         this.pipelines = new Pipelines(context, proposer, committer, fences, preparations, lane::allowsAtOnce);
         this.archiver = new Archiver(env, database, proposer, definitions, lane::isCommitting);
@@ -154,7 +154,7 @@ final class Scheduler {
 
     /** Takes a table's definition from the catalog, which lifts any fence of an earlier generation. */
     void learn(TableDef table) {
-        // Held rows need a position. The controller is asked until the fence is gone.
+        // Staged rows need a position. The controller is asked until the fence is gone.
         if (!definitions.decides(table) || (continuity.takesRequests() && !lane.isSealing())) {
             committer.learn(table);
         } else if (lane.isSealing()) {
@@ -272,7 +272,7 @@ final class Scheduler {
             return;
         }
         if (!continuity.takesRequests()) {
-            holdInDoubt(submission);
+            parkInDoubt(submission);
         } else if (lane.isSealing() || clearance.isDeciding(submission)) {
             parked.add(submission);
         } else if (proposer.isBacklogged()) {
@@ -283,7 +283,7 @@ final class Scheduler {
             awaitTurn();
         } else if (!submission.run().stamp().mayHaveReceipt() || !answerFromReceipt(submission)) {
             followCatalog(submission);
-            if (holdAtFence(submission)) {
+            if (parkAtFence(submission)) {
                 return;
             }
             if (submission.run().firstStep() > 0 || submission.run().then() == WriterProtocol.Then.KEEP) {
@@ -294,7 +294,7 @@ final class Scheduler {
         }
     }
 
-    private void holdInDoubt(Submission submission) {
+    private void parkInDoubt(Submission submission) {
         SqlError refusal = continuity.refusal();
         if (refusal == null) {
             parked.add(submission);
@@ -306,8 +306,8 @@ final class Scheduler {
         }
     }
 
-    private boolean holdBeforeLane(Submission submission) {
-        if (holdAtFence(submission)) {
+    private boolean parkBeforeLane(Submission submission) {
+        if (parkAtFence(submission)) {
             return true;
         }
         boolean waits = submission.returnsRows() && roomForRows.mustWait();
@@ -318,7 +318,7 @@ final class Scheduler {
     }
 
     /** Parks or fails a request that must wait for a fence. Returns false if there is none in its way. */
-    private boolean holdAtFence(Submission submission) {
+    private boolean parkAtFence(Submission submission) {
         Fences.Fence fence = fences.isEmpty() ? null : fences.before(submission, kept.peek(submission.transaction()));
         if (fence == null) {
             return false;

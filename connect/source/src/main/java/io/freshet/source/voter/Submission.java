@@ -68,13 +68,13 @@ record Submission(
         return run.stamp().attempt() != Stamp.Attempt.HARMLESS;
     }
 
-    boolean insists() {
+    boolean isLocking() {
         return run.patienceNanos() > 0;
     }
 
-    /** Whether it insists, and holds nothing yet that another could be waiting for. */
-    boolean startsInsisting() {
-        return insists() && run.takesTurns() && run.firstStep() == 0;
+    /** Whether it locks, and holds nothing yet that another could be waiting for. */
+    boolean startsLocking() {
+        return isLocking() && run.takesTurns() && run.firstStep() == 0;
     }
 
     boolean uses(long table) {
@@ -138,8 +138,8 @@ record Submission(
         session.send(new WriterProtocol.Done(run.id(), effects, position, false, null, receipt.positions()));
     }
 
-    void answerOpen(List<TransactionResult.Effect> effects, boolean kept, long heldAt) {
-        session.send(new WriterProtocol.Done(run.id(), effects, TransactionResult.NO_POSITION, kept, heldAt, null));
+    void answerOpen(List<TransactionResult.Effect> effects, boolean kept, long validAt) {
+        session.send(new WriterProtocol.Done(run.id(), effects, TransactionResult.NO_POSITION, kept, validAt, null));
     }
 
     void refuse() {

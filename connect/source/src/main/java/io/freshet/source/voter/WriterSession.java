@@ -67,7 +67,7 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
     public void onMessage(WriterProtocol.Request request) {
         heardNanos = scheduler.nanoTime();
         switch (request) {
-            case WriterProtocol.Insists(long transaction, boolean still) -> {
+            case WriterProtocol.Locking(long transaction, boolean still) -> {
                 if (!still) {
                     scheduler.giveWay(new Submission.Owner(this, transaction));
                 }
@@ -131,7 +131,7 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
                         queueRows(done.id(), done.effects()),
                         done.position(),
                         done.kept(),
-                        done.heldAt(),
+                        done.validAt(),
                         done.positions()));
             case WriterProtocol.Failed failed
             when TransactionResult.rowBytes(failed.effects()) > maxBytes ->

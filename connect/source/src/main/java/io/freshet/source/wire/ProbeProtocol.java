@@ -60,7 +60,7 @@ public final class ProbeProtocol {
 
     @Tag(151)
     @Since(7)
-    public record HoldSeal(BigTransaction.Id id) implements Request {}
+    public record DeferSeal(BigTransaction.Id id) implements Request {}
 
     @Tag(152)
     @Since(7)

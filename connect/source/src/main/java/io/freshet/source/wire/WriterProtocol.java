@@ -47,7 +47,7 @@ public final class WriterProtocol {
      *
      * @param known the id that the client knows the transaction by, if this commits it and the client has asked for one
      * @param patienceNanos how long other commits wait for the workspace that is kept, or 0 if they spoil it
-     * @param takesTurns whether it waits for others that insist before it starts to
+     * @param takesTurns whether it waits for others that lock before it starts to
      * @param followers whole transactions to commit after this one, in order, for as long as each can be at once
      */
     @Tag(1)
@@ -83,9 +83,9 @@ public final class WriterProtocol {
     @Tag(4)
     public record Answered(long below, long[] open) implements Request {}
 
-    /** Shows that the writer of a transaction that insists is still running, or that the transaction insists no more. */
+    /** Shows that the writer of a transaction that locks is still running, or that the transaction locks no more. */
     @Tag(5)
-    public record Insists(long transaction, boolean still) implements Request {}
+    public record Locking(long transaction, boolean still) implements Request {}
 
     /** The transaction has written here, and can commit at no other source. */
     @Tag(6)
@@ -196,7 +196,7 @@ public final class WriterProtocol {
      *
      * @param effects those of the steps that had no expectation
      * @param kept whether the primary keeps the workspace
-     * @param heldAt for an open transaction, a position at which all its answers so far held
+     * @param validAt for an open transaction, a position at which all its answers so far held
      * @param positions if given, those of the transactions of a pipeline that were committed. The effects are theirs in turn.
      */
     @Tag(2)
@@ -205,7 +205,7 @@ public final class WriterProtocol {
             List<TransactionResult.Effect> effects,
             long position,
             boolean kept,
-            @Nullable Long heldAt,
+            @Nullable Long validAt,
             @Since(7) long @Nullable [] positions)
             implements Reply {}
 

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  * A threshold's bound for each key. Changes wait for the flush, when each key has one bound at most. Only the very first
  * applies at once, so that a fill under the clock needn't judge its rows twice.
  */
-final class Bounds extends HoldingOperator {
+final class Bounds extends DeferringOperator {
     /** @param sortKey nothing for NULL and an ERROR, which are the verdict on every row */
     record Bound(Datum value, ByteArrayList sortKey) {}
 

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
  * Passes on a step's changes with equal rows summed. Between stacked views it keeps the work from doubling at each
  * level that reads its input twice, and the call stack from growing with the depth.
  */
-public final class ConsolidateOperator extends HoldingOperator {
+public final class ConsolidateOperator extends DeferringOperator {
     private final Packing packing;
     private final Tally tally;
     private final Layout layout;

@@ -8,7 +8,7 @@ import io.freshet.dataflow.state.StateStore;
 import io.freshet.expr.Datum;
 
 /** Inserts fixed rows in the first step, and never changes again. */
-public final class ConstantOperator extends HoldingOperator {
+public final class ConstantOperator extends DeferringOperator {
     private final Layout layout;
     private RowBatch pending;
 

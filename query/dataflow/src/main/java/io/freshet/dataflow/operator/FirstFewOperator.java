@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  * A {@link TopKOperator top-k} whose k is small: d(top(A)) = top(A + dA) − top(A). The shown rows are among their partition's {@link Heads head}, so
  * a change costs a search of that, or one descent of the tree. They are noted when a step first changes them, and compared at the flush.
  */
-public final class FirstFewOperator extends HoldingOperator {
+public final class FirstFewOperator extends DeferringOperator {
     private static final int MOST_SHOWN = 32;
     private static final int DIRTY = Heads.WORDS;
 

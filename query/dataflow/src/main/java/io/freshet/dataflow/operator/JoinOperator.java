@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * when the step is flushed, so that replacing a key's only row doesn't touch the left rows at all. A key that
  * has no left rows may come and go unnoticed.
  */
-public final class JoinOperator extends HoldingOperator {
+public final class JoinOperator extends DeferringOperator {
     private final JoinKind kind;
     private final List<IndexOperator> indexes;
     private final RowIndex left;

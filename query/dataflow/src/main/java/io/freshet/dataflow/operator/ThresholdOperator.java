@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * stands. When b moves, the key's rows are kept in order of their values, so only those between the old and the new b are
  * updated. Rows that the time has passed for good are {@linkplain PassedRows let go}.
  */
-public final class ThresholdOperator extends HoldingOperator {
+public final class ThresholdOperator extends DeferringOperator {
     private static final long SECOND_MICROS = 1_000_000;
 
     /** A search for surges gives up after about 30 ms. */

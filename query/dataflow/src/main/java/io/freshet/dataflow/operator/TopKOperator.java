@@ -27,7 +27,7 @@ import java.util.function.Consumer;
  * Any other is applied to the shown rows at the flush, which then drops or takes rows at their end until k are left. So a
  * change costs O(log n) and, if rows are numbered, a visit to the shown rows that follow it.
  */
-public final class TopKOperator extends HoldingOperator {
+public final class TopKOperator extends DeferringOperator {
     private static final int ROWS = 0;
     private static final int SHOWN = 1;
     private static final int LIMIT = 2;

@@ -263,7 +263,7 @@ public final class NewHistory {
                 .asStated();
         List<CatalogChange> changes = new ArrayList<>();
 
-        followed.forEach(source -> changes.add(new CatalogChange.CreateSource(source.onHold())));
+        followed.forEach(source -> changes.add(new CatalogChange.CreateSource(source.paused())));
         catalog.tables().forEach(table -> changes.add(new CatalogChange.CreateTable(table)));
         catalog.tables()
                 .forEach(table ->

@@ -155,7 +155,7 @@ public final class Steering implements AutoCloseable {
     }
 
     /** The controller takes a gateway out only once that has heard of its drain. */
-    private void takeOutStoppedGateways(List<String> vouchedFor) throws IOException {
+    private void takeOutStoppedGateways(List<String> saidToBeStopped) throws IOException {
         Supplier<List<String>> leaving = () -> draining().stream()
                 .filter(admin.config().names(Role.GATEWAY)::contains)
                 .toList();
@@ -165,11 +165,11 @@ public final class Steering implements AutoCloseable {
             Poll.until(() -> leaving.get().isEmpty(), GATEWAY_DRAIN);
             List<String> stopped = new ArrayList<>(GatewayReach.require(
                     leaving.get().stream()
-                            .filter(name -> !vouchedFor.contains(name))
+                            .filter(name -> !saidToBeStopped.contains(name))
                             .toList(),
                     cluster,
                     admin));
-            leaving.get().stream().filter(vouchedFor::contains).forEach(stopped::add);
+            leaving.get().stream().filter(saidToBeStopped::contains).forEach(stopped::add);
             if (!stopped.isEmpty()) {
                 commit(Membership.Change.removing(stopped));
             }

@@ -11,7 +11,7 @@ public final class SharedClaim {
     }
 
     /** Adds a holder, or fails as {@link Claim#add} does. */
-    public synchronized void hold() {
+    public synchronized void retain() {
         memory.resize(bytes);
         holders++;
     }

@@ -18,8 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
 /**
- * The reads at primaries that a transaction's earlier tries could not show to have held at their moments. Insisting keeps
- * rows still only from their first read on, so a try that insists makes these reads before it takes its moment.
+ * The reads at primaries that a transaction's earlier tries could not show to have held at their moments. Locking keeps
+ * rows still only from their first read on, so a try that locks makes these reads before it takes its moment.
  */
 public final class ContestedReads {
     private static final long MAX_BYTES = 1 << 20;

@@ -17,8 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a write finds in its table under the keys that its query gives. It counts as one more read at the primary: the commit vouches
- * for it, and it must be of one moment with the query's inputs.
+ * What a write finds in its table under the keys that its query gives. It counts as one more read at the primary: the commit validates
+ * it, and it must be of one moment with the query's inputs.
  */
 public final class FoundRows {
     /** Their hashes take about 4 MB. */

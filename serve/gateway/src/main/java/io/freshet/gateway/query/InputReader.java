@@ -200,11 +200,11 @@ final class InputReader {
             return readRepeatably(enough).thenCompose(fromPrimary -> openAll(fromPrimary, null));
         }
         if (elsewhere == 0) {
-            return holdWrittenTable()
+            return lockWrittenTable()
                     .thenCompose(_ -> readOtherPrimary(Check.notNull(present, "the written source"), enough));
         }
         boolean isOneView = elsewhere == 1 && views.size() == 1 && scope.snapshot() == null;
-        return holdWrittenTable().thenCompose(_ -> readAtPrimary(enough)).thenCompose(fromPrimary -> {
+        return lockWrittenTable().thenCompose(_ -> readAtPrimary(enough)).thenCompose(fromPrimary -> {
             if (!isOneView) {
                 return openAtMoment(fromPrimary, present);
             }
@@ -246,10 +246,10 @@ final class InputReader {
         return pastPosition != null;
     }
 
-    /** Insisting keeps rows still only once they have been read, and a write's keys are not known before its query has run. */
-    private CompletableFuture<?> holdWrittenTable() {
+    /** A retry locks what it reads. The keys of its write are not known yet, so it locks the whole table. */
+    private CompletableFuture<?> lockWrittenTable() {
         Lookup lookup = query.lookup;
-        return lookup == null || !scope.insists()
+        return lookup == null || !scope.isLocking()
                 ? Futures.done()
                 : scope.read(
                         job, lookup.table().source(), List.of(lookup.ofAllKeys().watching()));
@@ -274,7 +274,7 @@ final class InputReader {
     /** Reads the only view without waiting for a new moment, which takes the controller and the replicas, if its own will do. */
     private CompletableFuture<List<Answer>> openAsItStands(Map<Input, List<RowBatch>> fromPrimary, String present) {
         return readView(new Input.View(views.getFirst().view(), Exprs.FALSE, Wanted.ALL), Exprs.TRUE, null)
-                .thenCompose(none -> heldAt(none.moment().frontier(), present))
+                .thenCompose(none -> validAt(none.moment().frontier(), present))
                 // A row that the view fails on may have been mended since.
                 .exceptionally(_ -> Optional.empty())
                 .thenCompose(frontier -> frontier.isEmpty()
@@ -289,7 +289,7 @@ final class InputReader {
     }
 
     /** A frontier with this source, no later than one at which the view's version, or any later one, held. It is empty if a moment is better. */
-    private CompletableFuture<Optional<Frontier>> heldAt(Frontier version, String present) {
+    private CompletableFuture<Optional<Frontier>> validAt(Frontier version, String present) {
         return head(present)
                 .thenCompose(head -> origins(present)
                         .areQuietSince(cluster, job, version)
@@ -297,7 +297,7 @@ final class InputReader {
                                 ? Optional.of(version.join(head))
                                 : Optional.of(version)
                                         .filter(_ -> version.has(present)
-                                                && !scope.insists()
+                                                && !scope.isLocking()
                                                 && !cluster.controller().isConnected())));
     }
 

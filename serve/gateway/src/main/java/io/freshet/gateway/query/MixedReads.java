@@ -93,13 +93,13 @@ public final class MixedReads implements AutoCloseable {
     /**
      * Fails with 40001 unless all answers so far fit one state.
      *
-     * @param vouched the source whose primary has just answered, if that is all that the statement read
+     * @param validated the source whose primary has just answered, if that is all that the statement read
      * @param wasError whether that answer was an error
      * @param at the transaction's moment, if it has one
      */
     CompletableFuture<Done> check(
-            Job job, ReadScope scope, @Nullable String vouched, boolean wasError, Snapshot.@Nullable Pinned at) {
-        String failed = wasError ? vouched : null;
+            Job job, ReadScope scope, @Nullable String validated, boolean wasError, Snapshot.@Nullable Pinned at) {
+        String failed = wasError ? validated : null;
         if (unproven.isEmpty() && unlisted.isEmpty()) {
             return Futures.done();
         }
@@ -108,25 +108,25 @@ public final class MixedReads implements AutoCloseable {
             List<String> doubtful =
                     latest.keySet().stream().filter(unlisted::contains).toList();
             return proveAtMoment(job, scope, failed, at)
-                    .thenCompose(_ -> Futures.inTurn(doubtful, source -> requireStill(job, scope, source, vouched)));
+                    .thenCompose(_ -> Futures.inTurn(doubtful, source -> requireStill(job, scope, source, validated)));
         }
         List<String> sources = List.copyOf(latest.keySet());
         if (at == null || !unlisted.isEmpty() || sources.stream().noneMatch(atReplicas::hasUnchecked)) {
-            return Futures.inTurn(sources, source -> requireStill(job, scope, source, vouched));
+            return Futures.inTurn(sources, source -> requireStill(job, scope, source, validated));
         }
         // This proof comes first because the other gives the primaries more to watch. A cancel fails both.
         return proveAtMoment(job, scope, failed, at)
                 .exceptionallyCompose(
-                        _ -> Futures.inTurn(sources, source -> requireStill(job, scope, source, vouched)));
+                        _ -> Futures.inTurn(sources, source -> requireStill(job, scope, source, validated)));
     }
 
-    private CompletableFuture<?> requireStill(Job job, ReadScope scope, String source, @Nullable String vouched) {
+    private CompletableFuture<?> requireStill(Job job, ReadScope scope, String source, @Nullable String validated) {
         if (atReplicas.hasUnchecked(source)) {
             return checkReplicaReads.apply(job, source);
         }
-        return source.equals(vouched)
+        return source.equals(validated)
                 ? Futures.done()
-                : PrimaryAtMoment.vouch(job, scope, Check.notNull(latest.get(source), "a read"));
+                : PrimaryAtMoment.validate(job, scope, Check.notNull(latest.get(source), "a read"));
     }
 
     private CompletableFuture<Done> proveAtMoment(
@@ -147,7 +147,7 @@ public final class MixedReads implements AutoCloseable {
         reads.forEach(read -> at.requireSameNames(read.input(), cluster.catalog()));
         PrimaryAtMoment proof = new PrimaryAtMoment(cluster, job, scope);
         long position = at.moment().frontier().position(source);
-        // An error vouches for the earlier answers too, and any further request would only repeat it.
+        // An error validates the earlier answers too, and any further request would only repeat it.
         return (hasJustFailed ? proof.requireUnchangedSince(reads, position) : proof.check(reads, Basis.only(position)))
                 .thenApply(done -> {
                     forget(source);

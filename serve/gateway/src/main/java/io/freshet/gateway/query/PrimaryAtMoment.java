@@ -19,7 +19,7 @@ import java.util.function.Predicate;
 
 /**
  * Shows that what a statement has read at the primary, for the sake of its transaction's own writes, is of one moment with its other
- * inputs. The primary vouches for the answers once more. Then either those inputs must still hold, or the log from their moment to the
+ * inputs. The primary validates the answers once more. Then either those inputs must still hold, or the log from their moment to the
  * head must have no change of the rows that were read.
  */
 final class PrimaryAtMoment {
@@ -56,7 +56,7 @@ final class PrimaryAtMoment {
     CompletableFuture<Done> check(List<TableRead> reads, Predicate<RowReader> wasRead, Basis others) {
         return reads.isEmpty()
                 ? Futures.done()
-                : vouch(reads.getFirst()).thenCompose(_ -> compare(reads, wasRead, others));
+                : validate(reads.getFirst()).thenCompose(_ -> compare(reads, wasRead, others));
     }
 
     /** Fails with 40001 if the rows that were read have changed since a position, which came before the reads. */
@@ -88,13 +88,13 @@ final class PrimaryAtMoment {
         });
     }
 
-    private CompletableFuture<?> vouch(TableRead like) {
+    private CompletableFuture<?> validate(TableRead like) {
         isRefused = true;
-        return vouch(job, scope, like).thenRun(() -> isRefused = false);
+        return validate(job, scope, like).thenRun(() -> isRefused = false);
     }
 
     /** Any request fails if an earlier answer of the transaction, from that read's source, would now be different. */
-    static CompletableFuture<?> vouch(Job job, ReadScope scope, TableRead like) {
+    static CompletableFuture<?> validate(Job job, ReadScope scope, TableRead like) {
         TableDef table = like.table();
         Operation.Scan nothing = new Operation.Scan(table, Exprs.FALSE, List.of(), 0);
         Operation read = new Operation.Read(

@@ -20,7 +20,7 @@ public interface ReadScope {
     @Nullable
     Snapshot snapshot();
 
-    /** Where to note a read of a table at a replica, or null if its primary will never have to vouch for it. */
+    /** Where to note a read of a table at a replica, or null if its primary will never have to validate it. */
     @Nullable
     ReplicaReads replicaReads();
 
@@ -53,7 +53,7 @@ public interface ReadScope {
     default void giveWayIfHeldUp(Job job) {}
 
     /** Whether other writers wait for the transaction, rather than change what it has read. */
-    default boolean insists() {
+    default boolean isLocking() {
         return false;
     }
 

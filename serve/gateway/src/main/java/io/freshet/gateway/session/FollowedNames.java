@@ -165,7 +165,7 @@ final class FollowedNames {
                 define.tag(), changes, notices, define.namedTables(), define.namedEnums(), define.premises());
     }
 
-    /** A source that is behind is waited for only if the session asks for that, or its primary doesn't vouch for the names. */
+    /** A source that is behind is waited for only if the session asks for that, or its primary doesn't validate the names. */
     private CompletableFuture<Done> catchUp(Job job, UsedNames names, Moment fresh) {
         String source = names.source().name();
         if (session.settings.unfoundPlaces().containsKey(source)) {
@@ -181,7 +181,7 @@ final class FollowedNames {
         return reach(job, wanted).thenCompose(_ -> Futures.repeat(wait::round));
     }
 
-    /** Ends once the primary has vouched for the names, or the catalog has all that was done to them before a tick. */
+    /** Ends once the primary has validated the names, or the catalog has all that was done to them before a tick. */
     private final class Wait {
         private final Job job;
         private final UsedNames names;

@@ -259,7 +259,7 @@ public final class Feed implements AutoCloseable {
             }
             if (update != null && update.heapBytes() > BIG_UPDATE_BYTES) {
                 SharedClaim claim = update.encoding(SharedClaim.class, shared -> new SharedClaim(shared.heapBytes()));
-                claim.hold();
+                claim.retain();
                 held = claim;
             }
             if (update != null && update.arrivedNanos() != Update.UNTIMED && ++steps % STEPS_PER_TIMING == 0) {

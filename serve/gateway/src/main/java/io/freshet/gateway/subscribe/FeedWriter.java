@@ -107,7 +107,7 @@ public final class FeedWriter {
             return true;
         }
         if (longPiece == null) {
-            piece.hold();
+            piece.retain();
             longPiece = piece;
             written = openWith(bytes);
         }

@@ -17,11 +17,11 @@ final class Piece {
         return bytes;
     }
 
-    synchronized void hold() {
+    synchronized void retain() {
         if (memory == null) {
             memory = new SharedClaim(bytes.length);
         }
-        memory.hold();
+        memory.retain();
     }
 
     synchronized void release() {

@@ -51,7 +51,7 @@ public final class Definitions {
 
     private final List<Operation.Fence> fences = new ArrayList<>();
 
-    /** For each table whose fence held rows, where they landed or else 0, if the source has heard of the commit. */
+    /** For each table whose fence staged rows, where they landed or else 0, if the source has heard of the commit. */
     private CompletableFuture<List<Optional<Long>>> landed = CompletableFuture.completedFuture(List.of());
 
     /** The new tables that may have rows at their source before the catalog has them. */
@@ -334,7 +334,7 @@ public final class Definitions {
                 .thenApply(_ -> prepared.wereOutrun()));
     }
 
-    /** Workers don't wait at a fence, so a new definition could show a transaction's new tables without its held rows. */
+    /** Workers don't wait at a fence, so a new definition could show a transaction's new tables without its staged rows. */
     private CompletableFuture<Done> landInputs(Job job) {
         List<ViewDef> defined = changes.stream()
                 .flatMap(change -> switch (change) {
@@ -369,7 +369,7 @@ public final class Definitions {
             List<Long> read = new ArrayList<>(sources.readAtTarget());
             fences.forEach(fence -> read.remove(Long.valueOf(fence.table().id())));
             long joint = cluster.env().random().nextLong(1, Long.MAX_VALUE);
-            sources.holdAtCommit(
+            sources.stageAtCommit(
                     Stream.concat(written.fences(base, read, joint), fencesOfNewTables(joint))
                             .toList(),
                     raised -> {

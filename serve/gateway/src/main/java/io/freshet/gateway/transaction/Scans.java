@@ -31,10 +31,10 @@ record Scans(Job job, String source, List<Operation> reads) {
         });
     }
 
-    /** Insisting ends with a primary, so after a failover the reads may have to start again. */
+    /** Locking ends with a primary, so after a failover the reads may have to start again. */
     private CompletableFuture<List<List<RowBatch>>> singlyAlone(SourceWork work) {
         SourceWork own = work.another();
-        own.insist(PATIENCE);
+        own.lockFor(PATIENCE);
         List<List<RowBatch>> rows = new ArrayList<>();
         return Futures.andFinally(singly(own, rows), own::abandon).exceptionallyCompose(failure -> {
             if (!Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE)) {

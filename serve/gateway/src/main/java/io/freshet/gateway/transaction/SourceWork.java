@@ -72,8 +72,8 @@ public final class SourceWork {
     /** The rows that the writes answered so far have changed, by their tables' ids. */
     private final Map<Long, Long> changedRows = new TreeMap<>();
 
-    private List<Operation.Fence> holding = List.of();
-    private Consumer<Operation.Fence> onHeld = _ -> {};
+    private List<Operation.Fence> staging = List.of();
+    private Consumer<Operation.Fence> onStaged = _ -> {};
 
     private final Refusals refusals;
     private Duration patience = Duration.ZERO;
@@ -143,9 +143,9 @@ public final class SourceWork {
         return refusals.isOvertaken();
     }
 
-    OptionalLong heldAt(String source) {
+    OptionalLong validAt(String source) {
         io.freshet.source.Transaction part = open.get(source);
-        return part == null ? OptionalLong.empty() : part.heldAt();
+        return part == null ? OptionalLong.empty() : part.validAt();
     }
 
     /** Gives up what was read of a source. */
@@ -181,12 +181,12 @@ public final class SourceWork {
     }
 
     /** Has others' commits wait rather than conflict with this transaction, while it is silent for less than this. Zero ends it. */
-    void insist(Duration patience) {
+    void lockFor(Duration patience) {
         this.patience = patience;
-        open.values().forEach(transaction -> transaction.insist(patience));
+        open.values().forEach(transaction -> transaction.lockFor(patience));
     }
 
-    boolean insists() {
+    boolean isLocking() {
         return !patience.isZero();
     }
 
@@ -227,7 +227,7 @@ public final class SourceWork {
         return call(job, source, operations, false).thenApply(SourceWork::effects);
     }
 
-    /** The ids of the target's tables that its primary has vouched for. */
+    /** The ids of the target's tables that its primary has validated. */
     List<Long> readAtTarget() {
         return read.stream()
                 .filter(table -> table.source().equals(target))
@@ -296,9 +296,9 @@ public final class SourceWork {
      * Has the commit only hold the changes of these tables of the target. The fences wait for those of other transactions, so each
      * is reported with the generation that it went up at. Nothing may be queued.
      */
-    void holdAtCommit(List<Operation.Fence> fences, Consumer<Operation.Fence> raised) {
-        holding = fences;
-        onHeld = raised;
+    void stageAtCommit(List<Operation.Fence> fences, Consumer<Operation.Fence> raised) {
+        staging = fences;
+        onStaged = raised;
     }
 
     /** Runs operations as a transaction of their own. */
@@ -372,11 +372,11 @@ public final class SourceWork {
 
     private CompletableFuture<Long> commitNow(Job job, boolean implicit) {
         long start = cluster.env().nanoTime();
-        List<Operation> last = holding.isEmpty() ? queue.operations() : List.copyOf(holding);
+        List<Operation> last = staging.isEmpty() ? queue.operations() : List.copyOf(staging);
         return call(job, written(), last, true).thenApply(result -> {
             queue.deliver(result, implicit);
-            for (int i = 0; i < holding.size(); i++) {
-                onHeld.accept(holding.get(i).raisedWith(effects(result).get(i)));
+            for (int i = 0; i < staging.size(); i++) {
+                onStaged.accept(staging.get(i).raisedWith(effects(result).get(i)));
             }
             cluster.meters().commits().record(cluster.env().nanoTime() - start, TimeUnit.NANOSECONDS);
             return ((TransactionResult.Done) result).position();
@@ -435,7 +435,7 @@ public final class SourceWork {
     private io.freshet.source.Transaction transaction(String source) {
         io.freshet.source.Transaction part = open.computeIfAbsent(source, name -> {
             io.freshet.source.Transaction begun = cluster.writer(name).begin();
-            begun.insist(patience);
+            begun.lockFor(patience);
             return begun;
         });
         part.prepare(settings.prepare());

@@ -74,7 +74,7 @@ public final class Transaction implements ReadScope {
     @Nullable
     String absent;
 
-    /** Whether it has stopped insisting, because a replica or a view was behind. */
+    /** Whether it has stopped locking, because a replica or a view was behind. */
     boolean gaveWay;
 
     private @Nullable TransactionId id;
@@ -256,7 +256,7 @@ public final class Transaction implements ReadScope {
         }
     }
 
-    /** Has the primary vouch for what was read of a source elsewhere. Call it before writing to that source. */
+    /** Has the primary validate what was read of a source elsewhere. Call it before writing to that source. */
     public CompletableFuture<Done> checkEarlierReads(Job job, String source) {
         aim = source;
         if (readOnly) {
@@ -386,7 +386,7 @@ public final class Transaction implements ReadScope {
     public CompletableFuture<Done> beforeMoment(Job job) {
         if (snapshot == null
                 || watchesContested
-                || !sources.insists()
+                || !sources.isLocking()
                 || sources.queue().hasQueued()) {
             return Futures.done();
         }
@@ -396,10 +396,10 @@ public final class Transaction implements ReadScope {
 
     @Override
     public void giveWayIfHeldUp(Job job) {
-        if (sources.insists()) {
+        if (sources.isLocking()) {
             job.onHeldUp(() -> {
                 gaveWay = true;
-                sources.insist(Duration.ZERO);
+                sources.lockFor(Duration.ZERO);
             });
         }
     }
@@ -410,8 +410,8 @@ public final class Transaction implements ReadScope {
     }
 
     @Override
-    public boolean insists() {
-        return sources.insists();
+    public boolean isLocking() {
+        return sources.isLocking();
     }
 
     @Override
@@ -455,7 +455,7 @@ public final class Transaction implements ReadScope {
 
     @Override
     public OptionalLong outdate(String source) {
-        OptionalLong position = sources.heldAt(source);
+        OptionalLong position = sources.validAt(source);
         position.ifPresent(_ -> sources.outdate(source));
         return position;
     }

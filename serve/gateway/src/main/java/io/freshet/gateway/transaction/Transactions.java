@@ -73,7 +73,7 @@ public final class Transactions {
     public Transaction current() {
         if (current == null) {
             current = new Transaction(cluster, user, settings, output, contested, ownCommits);
-            insistIfDue();
+            lockIfDue();
         }
         return current;
     }
@@ -254,7 +254,7 @@ public final class Transactions {
 
     /** Waits for a source to come back, or gives 57P03. The open transaction, which has failed, holds up no writer meanwhile. */
     public CompletableFuture<Done> awaitReturn(Job job, String source) {
-        current().sources().insist(Duration.ZERO);
+        current().sources().lockFor(Duration.ZERO);
         return Absences.awaitReturn(cluster, job, source);
     }
 
@@ -265,7 +265,7 @@ public final class Transactions {
         }
         if (conflicts != reruns) {
             reruns = conflicts;
-            insistIfDue();
+            lockIfDue();
         }
     }
 
@@ -275,11 +275,11 @@ public final class Transactions {
     }
 
     /** From its third try a transaction goes first. The patience doubles, since its query may take long between two calls. */
-    private void insistIfDue() {
+    private void lockIfDue() {
         if (current != null) {
             current.aim = reruns == 0 ? null : lastAim;
             current.sources()
-                    .insist(
+                    .lockFor(
                             reruns < POLITE_TRIES
                                     ? Duration.ZERO
                                     : FIRST_PATIENCE.multipliedBy(

@@ -17,12 +17,12 @@ final class AbortedKeys {
     private static final byte[] ANY = {};
 
     private final RowRecords records;
-    private final HeldRecords keys;
+    private final LatestRecords keys;
     private long left;
 
     AbortedKeys(RowRecords records, Scratch scratch) {
         this.records = records;
-        this.keys = new HeldRecords(scratch);
+        this.keys = new LatestRecords(scratch);
     }
 
     /**

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the sinks' records from others'. Applications and mirrors copy headers, so a sink's has a seal: a hash of its topic's id, its key
- * and its value. Those of 0.4.0 have none, and the progress vouches for them.
+ * and its value. Those of 0.4.0 have none, and the progress validates them.
  *
  * @param last the last progress under the topic's name
  * @param isAdmitted whether a statement has accepted the topic for the sink that asks, so that a missing progress has been lost
@@ -38,11 +38,11 @@ record Seals(String topicId, @Nullable TopicProgress last, boolean isAdmitted) {
             return isUnsealed && isAdmitted;
         }
         if (last.topicId().equals(topicId)) {
-            return record.offset() < last.vouched().getOrDefault(record.partition(), 0L);
+            return record.offset() < last.validated().getOrDefault(record.partition(), 0L);
         }
         // The topic has moved to other brokers together with its progress, or was made again under its holder.
         return last.allIds().stream().anyMatch(id -> isSealedFor(id, record))
-                || (isUnsealed && !last.vouched().isEmpty());
+                || (isUnsealed && !last.validated().isEmpty());
     }
 
     static boolean isSealedFor(String topicId, ConsumerRecord<byte[], byte[]> record) {

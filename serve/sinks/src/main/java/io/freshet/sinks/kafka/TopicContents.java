@@ -12,10 +12,10 @@ final class TopicContents {
     private static final byte[] NO_KEY = {};
 
     /** The keys whose last record is a foreign value. */
-    private final HeldRecords foreign;
+    private final LatestRecords foreign;
 
     private final Map<Integer, Long> ends = new TreeMap<>();
-    private final Map<Integer, Long> vouched = new TreeMap<>();
+    private final Map<Integer, Long> validated = new TreeMap<>();
     private final Seals seals;
     private final int partitions;
     /** The numbers of partitions under which each of the sinks' values is in the right one. */
@@ -26,7 +26,7 @@ final class TopicContents {
 
     TopicContents(int partitions, Seals seals, Scratch scratch) {
         this.seals = seals;
-        this.foreign = new HeldRecords(scratch);
+        this.foreign = new LatestRecords(scratch);
         this.partitions = partitions;
         spreads.set(1, partitions + 1);
     }
@@ -40,7 +40,7 @@ final class TopicContents {
         if (isSinks) {
             hasSinksRecords = true;
             if (!Seals.isSealedFor(seals.topicId(), record)) {
-                vouched.put(record.partition(), record.offset() + 1);
+                validated.put(record.partition(), record.offset() + 1);
             }
             for (int spread = spreads.nextSetBit(0);
                     spread > 0 && record.value() != null;
@@ -74,9 +74,9 @@ final class TopicContents {
         return ends;
     }
 
-    /** As {@link TopicProgress#vouched}. */
-    Map<Integer, Long> vouched() {
-        return vouched;
+    /** As {@link TopicProgress#validated}. */
+    Map<Integer, Long> validated() {
+        return validated;
     }
 
     /** The most partitions that keys can be spread over without moving one, or all if some must move in any case. */

@@ -13,8 +13,8 @@ final class TopicLoad {
     private final TopicContents contents;
 
     // The keys that the load has not come to.
-    private final HeldRecords committed;
-    private final HeldRecords uncommitted;
+    private final LatestRecords committed;
+    private final LatestRecords uncommitted;
 
     /** @param everything reads aborted records too */
     TopicLoad(
@@ -25,8 +25,8 @@ final class TopicLoad {
             RowRecords records,
             Scratch scratch) {
         contents = new TopicContents(ends.size(), seals, scratch);
-        committed = new HeldRecords(scratch);
-        uncommitted = new HeldRecords(scratch);
+        committed = new LatestRecords(scratch);
+        uncommitted = new LatestRecords(scratch);
         admin.readAll(ends, record -> {
             boolean isSinks = contents.add(record);
             if (record.key() != null) {

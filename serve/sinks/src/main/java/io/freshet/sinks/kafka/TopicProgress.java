@@ -2,6 +2,7 @@ package io.freshet.sinks.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param formerIds those that it had on the brokers that it was moved from
  * @param partitions how many of the topic's partitions its keys are spread over
  * @param offsets where the last committed record ends, in each partition that has one
- * @param vouched the offsets below which a record needs no seal: see {@link Seals}
+ * @param validated the offsets below which a record needs no seal: see {@link Seals}
  * @param layout null if 0.4.0 wrote it, whose offsets don't show every loss
  */
 record TopicProgress(
@@ -37,7 +38,7 @@ record TopicProgress(
         List<String> formerIds,
         int partitions,
         Map<Integer, Long> offsets,
-        Map<Integer, Long> vouched,
+        @JsonProperty("vouched") Map<Integer, Long> validated,
         @Nullable Layout layout) {
     /** A progress topic's name is its topic's, and then this. */
     static final String SUFFIX = ".freshet-progress";
@@ -97,17 +98,17 @@ record TopicProgress(
                 formerIds,
                 partitions,
                 offsets,
-                vouched,
+                validated,
                 layout);
     }
 
     TopicProgress heldBy(Holder other) {
         return new TopicProgress(
-                frontier, complete, moment, other, topicId, formerIds, partitions, offsets, vouched, layout);
+                frontier, complete, moment, other, topicId, formerIds, partitions, offsets, validated, layout);
     }
 
     TopicProgress endingAt(Map<Integer, Long> ends) {
         return new TopicProgress(
-                frontier, complete, moment, holder, topicId, formerIds, partitions, ends, vouched, layout);
+                frontier, complete, moment, holder, topicId, formerIds, partitions, ends, validated, layout);
     }
 }

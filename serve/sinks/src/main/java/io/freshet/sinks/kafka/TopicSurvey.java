@@ -73,7 +73,7 @@ record TopicSurvey(TopicProgress progress, boolean isNew) {
                                 : last != null && contents.hasSinksRecords() ? last.allIds() : List.of(),
                         own != null && keepsSpread ? own.partitions() : contents.spread(),
                         own != null && intactAt != null ? own.offsets() : contents.ends(),
-                        own != null && intactAt != null ? own.vouched() : contents.vouched(),
+                        own != null && intactAt != null ? own.validated() : contents.validated(),
                         layout),
                 own == null);
     }

@@ -189,7 +189,7 @@ public final class PostgresTarget implements Target {
         }
         session.connection().commit(permit);
         stagedRows = staged == null ? 0 : staged.rows();
-        hold(new Claimed(session, table, holder, permit));
+        keep(new Claimed(session, table, holder, permit));
         return new Granted(
                 survey.shown(),
                 staged,
@@ -251,7 +251,7 @@ public final class PostgresTarget implements Target {
     @Override
     public void publish(ViewVersion version) throws TargetException {
         Claimed claim = Check.notNull(claimed, "a claim");
-        hold(attempt(() -> claim.session().patiently(() -> publish(claim, version))));
+        keep(attempt(() -> claim.session().patiently(() -> publish(claim, version))));
     }
 
     private Claimed publish(Claimed claim, ViewVersion version) throws SQLException, TargetException {
@@ -366,7 +366,7 @@ public final class PostgresTarget implements Target {
         return session.layout().orElseThrow(ProgressRow::moved);
     }
 
-    private void hold(Claimed claim) {
+    private void keep(Claimed claim) {
         claimed = claim;
         Optional.ofNullable(audit).ifPresent(TableAudit::close);
         audit = new TableAudit(

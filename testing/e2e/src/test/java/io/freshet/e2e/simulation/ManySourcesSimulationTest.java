@@ -149,7 +149,7 @@ class ManySourcesSimulationTest {
         private MomentFinder search(Env env) {
             Map<String, SourceProbe> probes = new TreeMap<>();
             names.forEach(name -> probes.put(name, SourceProbe.connect(env, name)));
-            probes.values().forEach(probe -> probe.insistOn(null));
+            probes.values().forEach(probe -> probe.requireHistory(null));
             MomentClock clock = new MomentClock(new VoterClocks(env), () -> env.nanoTime() / 1000, log, () -> true);
             return new MomentFinder(
                     env,

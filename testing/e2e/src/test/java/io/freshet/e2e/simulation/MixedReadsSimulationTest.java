@@ -371,7 +371,7 @@ class MixedReadsSimulationTest {
     }
 
     @Test
-    void theCommitVouchesForWhatAnUpsertFound() {
+    void theCommitValidatesWhatAnUpsertFound() {
         String upsert = "INSERT INTO a.kept SELECT k, 0, k FROM ones ON CONFLICT (id) DO UPDATE SET gap = excluded.gap";
         succeed(upsert);
         change(BUMP + 1);

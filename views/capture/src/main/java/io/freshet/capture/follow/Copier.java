@@ -166,7 +166,7 @@ final class Copier {
             return true;
         }
         if (job.pin != null && job.pin.heldBytes() < MOST_HELD_BYTES) {
-            job.pin.hold(edit);
+            job.pin.keep(edit);
         } else {
             unpin(job);
         }

@@ -36,7 +36,7 @@ final class Pin {
         return held.length();
     }
 
-    void hold(Changes edit) {
+    void keep(Changes edit) {
         Changes.append(held, edit.tableId(), edit.key(), edit.oldRow(), edit.newRow());
     }
 

@@ -371,7 +371,7 @@ public final class Preparations {
     private void tellSource(Upcoming.Commit upcoming, boolean holds) {
         SourceProbe probe = probes.apply(upcoming.source());
         if (probe != null && holds) {
-            probe.holdSeal(upcoming.id());
+            probe.deferSeal(upcoming.id());
         } else if (probe != null) {
             probe.releaseSeal(upcoming.id());
         }

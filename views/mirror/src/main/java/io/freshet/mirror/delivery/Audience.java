@@ -149,15 +149,15 @@ final class Audience implements Watcher {
         }
     }
 
-    private void holdIfShortOfTime(long now) {
-        long wait = holding == null ? fanOut.holdNanos(now) : 0;
+    private void pauseIfShortOfTime(long now) {
+        long wait = holding == null ? fanOut.pauseNanos(now) : 0;
         if (wait > 0) {
             holding = new ArrayList<>();
-            env.schedule(Duration.ofNanos(wait), this::endHolding);
+            env.schedule(Duration.ofNanos(wait), this::endPause);
         }
     }
 
-    private void endHolding() {
+    private void endPause() {
         Moment moment = published;
         if (holding != null && moment != null) {
             long now = env.nanoTime();
@@ -169,7 +169,7 @@ final class Audience implements Watcher {
 
     private void publish(Topic topic, Moment moment, long now) {
         boolean wasHolding = topic.isHolding();
-        if (holding == null || !topic.hold()) {
+        if (holding == null || !topic.pause()) {
             release(topic);
             topic.publish(env, moment, now, budget);
         } else if (!wasHolding) {
@@ -238,7 +238,7 @@ final class Audience implements Watcher {
             return;
         }
         long now = env.nanoTime();
-        holdIfShortOfTime(now);
+        pauseIfShortOfTime(now);
         changed.forEach(topic -> publish(topic, moment, now));
         changed.clear();
         published = moment;

@@ -31,7 +31,7 @@ public final class FanOut {
     }
 
     /** For how long a view is to hold its steps back from now on. */
-    long holdNanos(long nowNanos) {
+    long pauseNanos(long nowNanos) {
         long nanos = Math.clamp(paidAt - nowNanos, 0, LONGEST_WAIT_NANOS);
         if (nanos > 0) {
             holds.increment();

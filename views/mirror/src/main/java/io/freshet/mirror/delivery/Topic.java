@@ -172,7 +172,7 @@ final class Topic {
     }
 
     /** Keeps the step's changes, to be sent with later ones. Returns false if they must be {@linkplain #publish published} instead. */
-    boolean hold() {
+    boolean pause() {
         if (changes == null || failure != null || unfiltered || exacting > 0) {
             return false;
         }

@@ -175,7 +175,7 @@ public final class ForwardingMirror implements Mirror {
                 return here.read(view, filter, wanted);
             }
             hasSpread = true;
-            env.execute(() -> holdAtOwner(ViewRef.of(view)));
+            env.execute(() -> followAtOwner(ViewRef.of(view)));
             return forward(view, filter, wanted, Frontier.EMPTY, moment, () -> here.read(view, filter, wanted));
         }
 
@@ -188,8 +188,8 @@ public final class ForwardingMirror implements Mirror {
             }
         }
 
-        private void holdAtOwner(ViewRef view) {
-            Call hold = new Call() {
+        private void followAtOwner(ViewRef view) {
+            Call call = new Call() {
                 @Override
                 public ViewRef view() {
                     return view;
@@ -200,8 +200,8 @@ public final class ForwardingMirror implements Mirror {
                     return new Forwarding.Pin(moment);
                 }
             };
-            if (!closed && elsewhere.putIfAbsent(forwarder.owners().of(view), hold) == null) {
-                forwarder.open(hold);
+            if (!closed && elsewhere.putIfAbsent(forwarder.owners().of(view), call) == null) {
+                forwarder.open(call);
             }
         }
     }

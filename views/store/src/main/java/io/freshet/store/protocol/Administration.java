@@ -45,10 +45,10 @@ public final class Administration {
      *
      * @param legacy the views that left under this map, and every tombstone
      * @param floor the shard may have forgotten what it published before this version
-     * @param vouched the views of which it has forgotten nothing even so
+     * @param validated the views of which it has forgotten nothing even so
      */
     @Tag(2)
-    public record Mapped(long mapVersion, ShardHandover legacy, long floor, List<Long> vouched) implements Notice {}
+    public record Mapped(long mapVersion, ShardHandover legacy, long floor, List<Long> validated) implements Notice {}
 
     /** The shard has applied an {@link Command.Inherit}. */
     @Tag(3)
@@ -58,7 +58,7 @@ public final class Administration {
     @Tag(4)
     public record Reached(Bookmark bookmark) implements Notice {}
 
-    /** The shard serves nothing until it has a {@link Command.Vouch} for this. */
+    /** The shard serves nothing until it has a {@link Command.Validate} for this. */
     @Tag(5)
     public record InDoubt(Command.Doubt doubt) implements Notice {}
 

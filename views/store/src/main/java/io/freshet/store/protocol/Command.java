@@ -218,8 +218,8 @@ public sealed interface Command {
      * @param tombstones as far as views can have been published whose drop the shard had yet to hear of
      * @param reached as in {@link Reopen}
      */
-    @Tag(11)
-    record Vouch(
+    @Tag(value = 11, formerly = "Vouch")
+    record Validate(
             Bookmark doubt,
             long lastSeq,
             List<Frontier> latest,

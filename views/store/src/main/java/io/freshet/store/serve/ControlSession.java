@@ -82,7 +82,7 @@ final class ControlSession implements Link.Listener<Administration.Order> {
                     toldOfMap,
                     shard.directory().legacy(),
                     shard.floor(),
-                    shard.parking().vouched()));
+                    shard.parking().validated()));
         }
     }
 }

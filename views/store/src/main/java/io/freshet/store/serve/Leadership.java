@@ -103,7 +103,7 @@ public final class Leadership implements ShardListener {
 
     public Link.Listener<Publishing.Request> acceptPublisher(Link<Publishing.Reply> link) {
         if (isSealed()) {
-            return holdUntilReopened(link);
+            return parkUntilReopened(link);
         }
         PublisherSession session = new PublisherSession(this, link, audit, room, publishers::remove);
         publishers.add(session);
@@ -113,7 +113,7 @@ public final class Leadership implements ShardListener {
 
     public Link.Listener<Feed.Request> acceptMirror(Link<Feed.Event> link) {
         if (isSealed()) {
-            return holdUntilReopened(link);
+            return parkUntilReopened(link);
         }
         FeedSession session = new FeedSession(env, this, link, feeds::remove);
         feeds.add(session);
@@ -262,7 +262,7 @@ public final class Leadership implements ShardListener {
     }
 
     /** Ignores the peer, whose session is closed when the shard opens, so that it starts afresh. */
-    private <T> Link.Listener<T> holdUntilReopened(Link<?> link) {
+    private <T> Link.Listener<T> parkUntilReopened(Link<?> link) {
         awaitingReopen.removeIf(held -> !held.isOpen());
         awaitingReopen.add(link);
         return _ -> {};

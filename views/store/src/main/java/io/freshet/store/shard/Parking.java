@@ -10,9 +10,9 @@ import java.util.stream.Stream;
  * controller's check, has all that it ever showed.
  *
  * @param waking those that have not been leased since they were woken
- * @param vouched those that were parked when the last doubt was answered, or have since arrived from a shard that was certain of them
+ * @param validated those that were parked when the last doubt was answered, or have since arrived from a shard that was certain of them
  */
-public record Parking(List<Long> parked, List<Long> waking, List<Long> vouched) {
+public record Parking(List<Long> parked, List<Long> waking, List<Long> validated) {
     static final Parking NONE = new Parking(List.of(), List.of(), List.of());
 
     /** Whether the view is parked, or has not been leased since it was. */
@@ -21,27 +21,27 @@ public record Parking(List<Long> parked, List<Long> waking, List<Long> vouched) 
     }
 
     Parking park(List<Long> views) {
-        return new Parking(with(parked, views), without(waking, views), vouched);
+        return new Parking(with(parked, views), without(waking, views), validated);
     }
 
     Parking wake(List<Long> views) {
         return new Parking(
                 without(parked, views),
                 with(waking, parked.stream().filter(views::contains).toList()),
-                vouched);
+                validated);
     }
 
     /** These have been leased, or are gone. */
     Parking leave(Collection<Long> views) {
-        return new Parking(without(parked, views), without(waking, views), vouched);
+        return new Parking(without(parked, views), without(waking, views), validated);
     }
 
-    Parking vouch() {
+    Parking validate() {
         return new Parking(parked, waking, parked);
     }
 
     Parking arrive(List<Long> certain) {
-        return new Parking(parked, waking, with(vouched, certain));
+        return new Parking(parked, waking, with(validated, certain));
     }
 
     private static List<Long> with(List<Long> some, List<Long> more) {

@@ -11,7 +11,7 @@ import io.freshet.dataflow.batch.Sieve;
 import io.freshet.dataflow.graph.Fold;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.dataflow.operator.Columns;
-import io.freshet.dataflow.operator.HoldingOperator;
+import io.freshet.dataflow.operator.DeferringOperator;
 import io.freshet.dataflow.operator.Workspace;
 import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.dataflow.state.StateStore;
@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
  * For each group g that dA touches, the change is result(g, A + dA) − result(g, A), where an empty group has no result.
  * The old result is noted when a step first touches the group, and the pair is given at the flush.
  */
-public final class AggregateOperator extends HoldingOperator {
+public final class AggregateOperator extends DeferringOperator {
     private final Sieve sieve;
     private final Packing packing;
     private final Groups groups;

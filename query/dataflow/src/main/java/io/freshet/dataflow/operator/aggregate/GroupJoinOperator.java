@@ -12,7 +12,7 @@ import io.freshet.dataflow.batch.Sieve;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.dataflow.operator.Columns;
-import io.freshet.dataflow.operator.HoldingOperator;
+import io.freshet.dataflow.operator.DeferringOperator;
 import io.freshet.dataflow.operator.Operator;
 import io.freshet.dataflow.operator.Workspace;
 import io.freshet.dataflow.state.KeyedTable;
@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  * An aggregate and its join with rows that are unique on its keys. A key's entry has both its group and its row, and gives one joined row at most. As in an
  * {@link AggregateOperator}, that is noted when a step first touches the entry, and the pair is given at the flush.
  */
-public final class GroupJoinOperator extends HoldingOperator {
+public final class GroupJoinOperator extends DeferringOperator {
     /**
      * One side of the join.
      *

@@ -7,7 +7,7 @@ import io.freshet.dataflow.batch.ChunkWriter;
 import io.freshet.dataflow.batch.Layout;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.dataflow.operator.Columns;
-import io.freshet.dataflow.operator.HoldingOperator;
+import io.freshet.dataflow.operator.DeferringOperator;
 import io.freshet.dataflow.operator.Workspace;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +19,8 @@ import java.util.List;
  * <p>No other operator is called while it is giving a chunk. So that this one is never met half updated, it gives chunks only
  * between two rows of its agenda.
  */
-public abstract sealed class FixpointOperator extends HoldingOperator permits BagFixpoint, LooseFixpoint, SetFixpoint {
+public abstract sealed class FixpointOperator extends DeferringOperator
+        permits BagFixpoint, LooseFixpoint, SetFixpoint {
     /** One that is taken back, and one in its place. */
     private static final int MOST_ROWS_SETTLED = 2;
 
@@ -28,7 +29,7 @@ public abstract sealed class FixpointOperator extends HoldingOperator permits Ba
     /** Takes rows followed by their rounds. */
     final ChunkWriter output;
 
-    private final List<HoldingOperator> holding = new ArrayList<>();
+    private final List<DeferringOperator> holding = new ArrayList<>();
     private final Agenda agenda;
     private final RowBuilder task = new RowBuilder();
     private boolean settling;
@@ -47,7 +48,7 @@ public abstract sealed class FixpointOperator extends HoldingOperator permits Ba
     }
 
     /** Adds an operator of the step that holds changes back, after those that it reads. */
-    public final void flushEachRound(HoldingOperator operator) {
+    public final void flushEachRound(DeferringOperator operator) {
         holding.add(operator);
     }
 

@@ -12,7 +12,7 @@ import io.freshet.dataflow.batch.Sizes;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.dataflow.graph.WindowFunction;
 import io.freshet.dataflow.operator.Columns;
-import io.freshet.dataflow.operator.HoldingOperator;
+import io.freshet.dataflow.operator.DeferringOperator;
 import io.freshet.dataflow.operator.RowOrder;
 import io.freshet.dataflow.operator.TreeKeys;
 import io.freshet.dataflow.operator.WorkingMemory;
@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * d(w(A)) = w(S + dA) − w(S), where S is a segment of the partition that is wide enough. It covers the neighbours for
  * bounded frames, and all of the partition for frames to the end. For ranks and frames from the start it goes on until the changes in it cancel, or the partition ends.
  */
-public final class WindowOperator extends HoldingOperator {
+public final class WindowOperator extends DeferringOperator {
     private static final int ROWS = 0;
     private static final int PEER_GROUPS = 1;
     private static final int CHANGES = 2;

@@ -74,7 +74,7 @@ class CaptureSimulationTest {
 
     @Test
     void aSourceThatIsHeldStartsOnlyOnceItIsAltered() {
-        CaptureScenario run = new CaptureScenario(1, Flaw.NONE, SourceDef::onHold);
+        CaptureScenario run = new CaptureScenario(1, Flaw.NONE, SourceDef::paused);
         run.sim.runFor(Duration.ofSeconds(10));
         assertThat(run.sim.config().names(Role.CAPTURE))
                 .allSatisfy(node -> assertThat(

@@ -12,7 +12,7 @@ import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A digest of the value that a topic has for each key, in each partition. Past a few megabytes it is kept on disk. */
-final class HeldRecords {
+final class LatestRecords {
     private static final int MEMORY_BYTES = 8 << 20;
     private static final int ENTRY_OVERHEAD_BYTES = 96;
     private static final byte[] ABSENT = {};
@@ -23,7 +23,7 @@ final class HeldRecords {
     private @Nullable DiskMap disk;
     private DiskMap.@Nullable Snapshot spilled;
 
-    HeldRecords(Scratch scratch) {
+    LatestRecords(Scratch scratch) {
         this.scratch = scratch;
     }
 

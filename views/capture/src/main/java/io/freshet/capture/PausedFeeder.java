@@ -9,7 +9,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Leaves a log alone while a restore loads it. */
-record HeldFeeder(Function<SourceDef, Feeder> successors) implements Feeder {
+record PausedFeeder(Function<SourceDef, Feeder> successors) implements Feeder {
     @Override
     public boolean isHeld() {
         return true;

@@ -5,7 +5,7 @@ import java.lang.reflect.AnnotatedElement;
 import org.jspecify.annotations.Nullable;
 
 /** A case or a field that has a {@link Since}. */
-record HeldBackShape(Shape shape, int since, AnnotatedElement declared) implements Shape {
+record SinceShape(Shape shape, int since, AnnotatedElement declared) implements Shape {
     static Shape of(Shape shape, AnnotatedElement declared) {
         Since since = declared.getAnnotation(Since.class);
         if (since == null) {
@@ -13,7 +13,7 @@ record HeldBackShape(Shape shape, int since, AnnotatedElement declared) implemen
         }
         return shape instanceof Shapes.OrNull(Shape present)
                 ? new Shapes.OrNull(of(present, declared))
-                : new HeldBackShape(shape, since.value(), declared);
+                : new SinceShape(shape, since.value(), declared);
     }
 
     @Override
