@@ -73,6 +73,7 @@ class MachinesTest {
     @Test
     void isRestoredFromItsBackup() throws IOException, SQLException {
         found(4);
+        theAgentsStartANewSource();
         Path backup = root.resolve("backup");
         freshet("backup", "--to", backup).succeeded();
         int backedUp = rows;
@@ -91,6 +92,28 @@ class MachinesTest {
         aNewHistoryRunsOnTheMachines(backup);
         rows = backedUp;
         assertServes();
+        assertNewSourceHasItsRow();
+    }
+
+    private void theAgentsStartANewSource() throws IOException, SQLException {
+        execute("CREATE SOURCE later");
+        execute("CREATE TABLE later.t (id int PRIMARY KEY)");
+        execute("INSERT INTO later.t VALUES (7)");
+        execute("CREATE MATERIALIZED VIEW of_later AS TABLE later.t");
+        assertNewSourceHasItsRow();
+        assertThat(freshet("apply").succeeded()).doesNotContain("Draining");
+        assertThat(config(1).nodes())
+                .filteredOn(node -> "later".equals(node.source()) && node.role().isVoter())
+                .extracting(NodeSpec::host)
+                .containsExactlyInAnyOrder("127.0.0.2", "127.0.0.3", "127.0.0.4");
+    }
+
+    private void assertNewSourceHasItsRow() throws IOException, SQLException {
+        try (Connection connection = connect();
+                Statement sql = connection.createStatement();
+                ResultSet row = sql.executeQuery("TABLE of_later")) {
+            assertThat(row.next() ? row.getInt(1) : -1).isEqualTo(7);
+        }
     }
 
     @Test
