@@ -18,6 +18,10 @@ Names in capitals are [the checker's checks](../testing/checker/README.md#promis
 [trials](../testing/checker/TRIALS.md). A verdict names the latest commit at which any of its evidence was taken, and [the runs](#the-runs) say what ran at each.
 For an open bug, it may be a commit at which the script was listed as open and not run again.
 
+## Release 0.5.0 on a quiet machine
+
+The question: do the time limits hold at full size under random faults, and does `TRUE_LAG` fail where no node is starved? A shared machine can't say, so these runs had one of 32 cores to themselves.
+
 ## The features of 0.5.0
 
 A model that had written none of them used each on running clusters. The machine's load was 60 to 340, so no time limit was judged. Names in italics are [probes](../testing/checker/probes).
