@@ -31,6 +31,10 @@
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-clients</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.nimbusds</groupId>
+      <artifactId>nimbus-jose-jwt</artifactId>
+    </dependency>
     <!-- The compiler warns without the annotations on the JDBC driver's own classes. -->
     <dependency>
       <groupId>org.checkerframework</groupId>

@@ -2,6 +2,7 @@ package io.freshet.checker;
 
 import io.freshet.checker.client.Context;
 import io.freshet.checker.client.Crowd;
+import io.freshet.checker.client.Features;
 import io.freshet.checker.client.Gateways;
 import io.freshet.checker.client.LumenLoad;
 import io.freshet.checker.cluster.Pause;
@@ -39,6 +40,7 @@ final class Audit implements AutoCloseable {
 
     private final Context context;
     private final Crowd crowd;
+    private final Features features;
     private final @Nullable LumenLoad lumen;
     private final PrintWriter timeline;
     private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -53,6 +55,10 @@ final class Audit implements AutoCloseable {
         Judge judge = new Judge(start, verdict);
         this.context = new Context(gateways, judge, verdict, new Meter());
         this.crowd = new Crowd(context, lumen, setting.cluster(), random);
+        this.features = setting.features();
+        if (!setting.cluster().isOfEarlierRelease()) {
+            features.prepare(context, random.split());
+        }
         this.lumen = lumen;
         this.timeline =
                 new PrintWriter(Files.newBufferedWriter(setting.scratch().resolve("timeline.tsv")), true);
@@ -61,6 +67,7 @@ final class Audit implements AutoCloseable {
             lumen.start();
         }
         crowd.start();
+        features.start();
         this.chores = List.of(repeat(this::judgeMore), repeat(this::tick));
     }
 
@@ -89,6 +96,7 @@ final class Audit implements AutoCloseable {
             lumen.finish();
         }
         crowd.stopWriting();
+        features.stopWriting();
         Frontier last = judge.acknowledged();
         verdict.check(Promise.SAVED_ONCE, await(() -> crowd.hasReached(last)), () -> "a view never reached " + last);
         verdict.check(
@@ -96,6 +104,11 @@ final class Audit implements AutoCloseable {
                 await(() -> judge.inquiries().undecided().isEmpty()),
                 () -> "still in progress: "
                         + judge.inquiries().undecided().stream().findFirst());
+        verdict.check(
+                Promise.TAKEN_ONCE,
+                await(features::hasAllArrived),
+                () -> "a followed source's last commit never arrived");
+        features.stopWatching();
         crowd.stopWatching();
         // A commit that nobody was acknowledged may be the last of its source.
         Frontier end = last.join(judge.published())
@@ -110,6 +123,8 @@ final class Audit implements AutoCloseable {
     @Override
     public void close() throws SQLException {
         isOver = true;
+        features.stopWriting();
+        features.stopWatching();
         crowd.stop();
         threads.close();
         timeline.close();

@@ -4,6 +4,7 @@ import io.freshet.bench.Load;
 import io.freshet.bench.data.Workload;
 import io.freshet.bench.verify.History;
 import io.freshet.checker.client.Crowd;
+import io.freshet.checker.client.Features;
 import io.freshet.checker.client.Gateways;
 import io.freshet.checker.client.LumenLoad;
 import io.freshet.checker.cluster.Cluster;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ArgGroup;
@@ -85,6 +87,13 @@ public final class Checker implements Callable<Integer> {
             paramLabel = "KIND",
             description = "Keep sinks into postgres, kafka or both, and judge their targets.")
     private Set<Sinks.Kind> sinkKinds = Set.of();
+
+    @Option(
+            names = "--with",
+            split = ",",
+            paramLabel = "SERVER",
+            description = "Follow kafka or mysql, take tokens from an issuer, or back up to a bucket.")
+    private Set<Features.Extra> extras = Set.of();
 
     @Option(
             names = "--gateways",
@@ -165,10 +174,11 @@ public final class Checker implements Callable<Integer> {
         try (Verdict verdict = new Verdict(run.resolve("record.gz"), out)) {
             verdict.announce("seed " + seed + ", scale " + scale + ", in " + run);
             LumenLoad lumen = null;
-            try (Cluster cluster = startCluster(run.resolve("cluster"));
+            try (Features features = new Features(extras);
+                    Cluster cluster = startCluster(run.resolve("cluster"), features.upOptions());
                     Sinks sinks = new Sinks()) {
-                Stage.Setting setting =
-                        new Stage.Setting(cluster, sinks, verdict, run, scale > 0, machines != null, nextRelease);
+                Stage.Setting setting = new Stage.Setting(
+                        cluster, sinks, features, verdict, run, scale > 0, machines != null, nextRelease);
                 if (cluster.isDirectedHere()) {
                     lumen = direct(programme, setting);
                 } else {
@@ -182,12 +192,15 @@ public final class Checker implements Callable<Integer> {
         }
     }
 
-    private Cluster startCluster(Path folder) throws IOException {
+    private Cluster startCluster(Path folder, List<String> more) throws IOException {
         if (agentsFolder != null) {
             return Cluster.on(agentsFolder);
         }
         return machines == null
-                ? Cluster.up(release, folder, upOptions)
+                ? Cluster.up(
+                        release,
+                        folder,
+                        Stream.concat(upOptions.stream(), more.stream()).toList())
                 : Cluster.join(folder, machines.file, machines.host);
     }
 

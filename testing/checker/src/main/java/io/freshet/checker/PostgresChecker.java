@@ -2,6 +2,7 @@ package io.freshet.checker;
 
 import io.freshet.checker.client.Context;
 import io.freshet.checker.client.Crowd;
+import io.freshet.checker.client.Features;
 import io.freshet.checker.client.Gateways;
 import io.freshet.checker.client.PostgresCrowd;
 import io.freshet.checker.client.PostgresSource;
@@ -26,6 +27,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -96,7 +98,8 @@ public final class PostgresChecker implements Callable<Integer> {
                 check(
                         List.of(carriers, orders, shipments),
                         new PostgresFaults(shipments, carriers, orders),
-                        new Stage.Setting(cluster, new Sinks(), verdict, run, false, false, null));
+                        new Stage.Setting(
+                                cluster, new Sinks(), new Features(Set.of()), verdict, run, false, false, null));
             }
             return Checker.summarize(verdict, names);
         }

@@ -37,8 +37,9 @@ record Programme(List<String> named, Duration randomFor, long seed) {
         Instant end = Instant.now().plus(randomFor);
         List<String> played = new ArrayList<>(named);
         while (Instant.now().isBefore(end)) {
-            played.add(Faults.draw(Faults.inTurn(setting, played), random));
-            if (!player.play(played.getLast(), inspector.cluster().status(), random.split())) {
+            Status status = inspector.cluster().status();
+            played.add(Faults.draw(Faults.inTurn(setting, status, played), random));
+            if (!player.play(played.getLast(), status, random.split())) {
                 return;
             }
         }

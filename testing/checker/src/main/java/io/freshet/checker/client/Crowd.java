@@ -10,6 +10,7 @@ import io.freshet.checker.cluster.Gateway;
 import io.freshet.checker.judge.Promise;
 import io.freshet.checker.model.Books;
 import io.freshet.checker.model.Frontier;
+import io.freshet.checker.model.Step;
 import io.freshet.checker.model.Table;
 import io.freshet.checker.model.View;
 import java.io.IOException;
@@ -67,6 +68,9 @@ public final class Crowd {
         }
         for (int home = 0; home < context.gateways().all().size(); home++) {
             readers.add(new Inquirer(context, home));
+        }
+        if (!cluster.isOfEarlierRelease()) {
+            writers.add(new Writer(context, Books.PINGER, PATIENT, List.of(Step.Ping.SOURCE), random.split()));
         }
         writers.forEach(context.meter()::watch);
         subscribers.forEach(context.meter()::watch);

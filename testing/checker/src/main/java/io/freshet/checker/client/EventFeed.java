@@ -7,14 +7,12 @@ import io.freshet.checker.measure.Meter;
 import io.freshet.checker.model.Frontier;
 import io.freshet.checker.model.Rows;
 import java.io.BufferedReader;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.HttpURLConnection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -31,6 +29,7 @@ final class EventFeed implements Feed {
                 .request(
                         "/views/" + request.view().name() + "/changes?freshet.progress_interval="
                                 + request.progressMillis()
+                                + (request.wantsEveryStep() ? "&freshet.every_step=on" : "")
                                 + (request.branch() == null ? "" : "&branch=" + request.branch()),
                         silence);
         if (request.after() != null) {
@@ -44,7 +43,7 @@ final class EventFeed implements Feed {
         List<Lag> lags = new ArrayList<>();
         while (true) {
             long listeningSince = System.nanoTime();
-            Map<String, String> event = readEvent();
+            Map<String, String> event = Http.readEvent(lines);
             JsonNode data = Http.JSON.readTree(event.getOrDefault("data", ""));
             switch (event.getOrDefault("event", "")) {
                 case "lag" -> {
@@ -78,17 +77,5 @@ final class EventFeed implements Feed {
             changes.add(Http.rowText(change.path("row")), change.path("diff").asLong());
         }
         return new Update(Frontier.parse(id), changes.build(), lags);
-    }
-
-    private Map<String, String> readEvent() throws IOException {
-        Map<String, String> fields = new HashMap<>();
-        for (String line = lines.readLine(); line != null; line = lines.readLine()) {
-            if (line.isEmpty()) {
-                return fields;
-            }
-            String[] field = line.split(": ?", 2);
-            fields.put(field[0], field.length > 1 ? field[1] : "");
-        }
-        throw new EOFException("the events ended");
     }
 }

@@ -23,7 +23,12 @@ interface Feed extends AutoCloseable {
 
     /** What to subscribe to. */
     record Request(
-            View view, @Nullable Integer branch, @Nullable Frontier after, int progressMillis) {
+            View view, @Nullable Integer branch, @Nullable Frontier after, int progressMillis, boolean wantsEveryStep) {
+        String settings() {
+            return "SET freshet.progress_interval = " + progressMillis
+                    + (wantsEveryStep ? "; SET freshet.every_step = on" : "");
+        }
+
         String sql() {
             return "SUBSCRIBE " + view.name()
                     + (branch == null ? "" : " WHERE branch = " + branch)

@@ -35,13 +35,19 @@ public final class Heir {
      * @param before what was acknowledged before the backup began
      * @param after what was acknowledged some time after it ended
      */
-    public static void examine(Context context, Gateway restored, Frontier before, Frontier after, boolean hasLumen) {
+    public static void examine(
+            Context context, Gateway restored, Frontier before, Frontier after, boolean hasLumen, List<Tally> tallies) {
         Gateway old = context.gateways().pick(0);
         Gateway gateway =
                 new Gateway("restored", restored.host(), restored.sqlPort(), restored.httpPort(), old.password());
         try (Connection connection = gateway.connect(Duration.ofMinutes(3))) {
             Heir heir = new Heir(context, connection);
             heir.checkContents(before, after);
+            for (Tally tally : tallies) {
+                tally.judge(
+                        "the restored cluster",
+                        Reader.query(connection, "TABLE " + tally.view().name()));
+            }
             for (String view : hasLumen ? ALWAYS_EMPTY : List.<String>of()) {
                 Rows phantoms = Reader.query(connection, "SELECT * FROM " + view);
                 heir.check(phantoms.equals(Rows.NONE), view + " has " + phantoms);
@@ -95,7 +101,7 @@ public final class Heir {
     private void checkRefused(Gateway gateway, Frontier old) {
         for (View view : View.STANDING) {
             Frontier frontier = old.restrict(view.sources());
-            String subscribe = new Feed.Request(view, null, frontier, 0).sql();
+            String subscribe = new Feed.Request(view, null, frontier, 0, false).sql();
             checkRefused(gateway, "DECLARE c CURSOR FOR " + subscribe, "FETCH 1 FROM c");
             checkRefused(gateway, "SET freshet.min_frontier = '" + frontier + "'", "SELECT * FROM " + view.name());
         }

@@ -2,10 +2,14 @@ package io.freshet.checker.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.BufferedReader;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.stream.Collectors;
 
 /** The parts that HTTP's reads and events share. */
@@ -32,5 +36,17 @@ final class Http {
 
     static String rowText(JsonNode row) {
         return row.valueStream().map(JsonNode::asText).collect(Collectors.joining("\t"));
+    }
+
+    static Map<String, String> readEvent(BufferedReader lines) throws IOException {
+        Map<String, String> fields = new HashMap<>();
+        for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+            if (line.isEmpty()) {
+                return fields;
+            }
+            String[] field = line.split(": ?", 2);
+            fields.put(field[0], field.length > 1 ? field[1] : "");
+        }
+        throw new EOFException("the events ended");
     }
 }

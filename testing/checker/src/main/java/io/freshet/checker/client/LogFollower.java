@@ -102,7 +102,7 @@ public final class LogFollower extends Client {
     }
 
     private void tellLumen(long position, String table) {
-        if (lumen != null && (Table.named(table).isPresent() || table.startsWith(BulkLoader.PREFIX))) {
+        if (lumen != null && (table.startsWith("audit") || table.startsWith(BulkLoader.PREFIX))) {
             lumen.ignore(source, position);
         }
     }

@@ -39,7 +39,7 @@ final class SqlFeed implements Feed {
     }
 
     static SqlFeed copy(Client client, Request request) throws SQLException {
-        client.execute("SET freshet.progress_interval = " + request.progressMillis());
+        client.execute(request.settings());
         Connection connection = client.connection();
         CopyOut copy =
                 connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (" + request.sql() + ") TO STDOUT");
@@ -58,7 +58,7 @@ final class SqlFeed implements Feed {
     }
 
     static SqlFeed cursor(Client client, Request request) throws SQLException {
-        client.execute("SET freshet.progress_interval = " + request.progressMillis());
+        client.execute(request.settings());
         client.execute("DECLARE c CURSOR FOR " + request.sql());
         Queue<String> fetched = new ArrayDeque<>();
         return new SqlFeed(client, _ -> {

@@ -41,8 +41,18 @@ public final class Subscriber extends Client implements Meter.Waiter {
         PROBE,
         /** Watches one branch with the default progress interval, and changes gateway every few seconds. */
         ROAMER,
+        /** Asks for every frontier, and is not timed. */
+        RESIDENT,
+        /** Roams, and watches the whole view. */
+        GUEST,
+        /** A guest that asks for every step. */
+        STEPPER,
         /** Stops reading after its first frontier, until it is woken. */
-        SLEEPER
+        SLEEPER;
+
+        boolean roams() {
+            return this == ROAMER || this == GUEST || this == STEPPER;
+        }
     }
 
     private final View view;
@@ -122,18 +132,18 @@ public final class Subscriber extends Client implements Meter.Waiter {
             }
             startOver(e, isServed);
         }
-        if (style == Style.ROAMER) {
+        if (style.roams()) {
             moveOn();
         }
     }
 
     private boolean wantsToLeave(long start) {
-        return style == Style.ROAMER ? System.nanoTime() - start > VISIT.toNanos() : isHomesick();
+        return style.roams() ? System.nanoTime() - start > VISIT.toNanos() : isHomesick();
     }
 
     private Feed open() throws SQLException, IOException {
-        Feed.Request request =
-                new Feed.Request(view, branch, canResume ? frontier : null, style == Style.ROAMER ? 1000 : 0);
+        Feed.Request request = new Feed.Request(
+                view, branch, canResume ? frontier : null, style.roams() ? 1000 : 0, style == Style.STEPPER);
         return switch (route) {
             case COPY -> SqlFeed.copy(this, request);
             case CURSOR -> SqlFeed.cursor(this, request);
@@ -199,5 +209,6 @@ public final class Subscriber extends Client implements Meter.Waiter {
                                 .formatted(label(), view.name(), frontier, age.toMillis(), refusal.getMessage()));
         disconnect();
         canResume = false;
+        witness.startedOver();
     }
 }

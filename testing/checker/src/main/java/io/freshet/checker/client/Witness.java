@@ -12,4 +12,7 @@ interface Witness {
     default boolean excusesRefusal(Sighting last) {
         return false;
     }
+
+    /** The next sighting does not continue the last. */
+    default void startedOver() {}
 }

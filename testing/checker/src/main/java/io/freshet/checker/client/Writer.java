@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends random transactions, one at a time, to its sources in turn. It never repeats one. */
 final class Writer extends Client implements Meter.Waiter {
-    private static final AtomicLong TICKETS = new AtomicLong();
+    static final AtomicLong TICKETS = new AtomicLong();
     static final String DUPLICATE_KEY = "23505";
 
     /** How a writer behaves. */
@@ -237,7 +237,11 @@ final class Writer extends Client implements Meter.Waiter {
 
     private List<Step> stamped(List<Step> steps) {
         List<Step> all = new ArrayList<>(steps);
-        all.addFirst(new Step.Stamp(id, TICKETS.incrementAndGet()));
+        long ticket = TICKETS.incrementAndGet();
+        all.addFirst(new Step.Stamp(id, ticket));
+        if (id == Books.PINGER) {
+            all.add(new Step.Ping(ticket));
+        }
         return all;
     }
 

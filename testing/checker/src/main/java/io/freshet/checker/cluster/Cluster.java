@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -65,9 +66,11 @@ public final class Cluster implements AutoCloseable {
     }
 
     /** Starts a new history from a backup, on this machine. */
-    public static Cluster restore(Path backup, Path folder, int port) throws IOException {
+    public static Cluster restore(Shelter backup, Path folder, int port) throws IOException {
         Cluster cluster = new Cluster(folder, null);
-        cluster.freshet(List.of("restore", "--from", backup.toString()), List.of("--new-history", "--port=" + port));
+        run(
+                cluster.line(List.of("restore", "--new-history", "--port=" + port, "--from"), backup.words()),
+                backup.environment());
         return cluster;
     }
 
@@ -175,8 +178,8 @@ public final class Cluster implements AutoCloseable {
         freshet(List.of("versions", "--raise"), List.of());
     }
 
-    public void backUp(Path backup) throws IOException {
-        freshet(List.of("backup", "--to", backup.toString()), List.of());
+    public void backUp(Shelter backup) throws IOException {
+        run(line(List.of("backup", "--to"), backup.words()), backup.environment());
     }
 
     /** Begins a command, and leaves its process and its errors to the caller. */
@@ -303,12 +306,12 @@ public final class Cluster implements AutoCloseable {
     public static void signal(String name, long... pids) throws IOException {
         List<String> line = new ArrayList<>(List.of("sh", "-c", "kill -" + name + " \"$@\"", "sh"));
         if (line.addAll(LongStream.of(pids).mapToObj(Long::toString).toList())) {
-            run(line);
+            run(line, Map.of());
         }
     }
 
     private String freshet(List<String> words, List<String> more) throws IOException {
-        return run(line(words, more));
+        return run(line(words, more), Map.of());
     }
 
     private List<String> line(List<String> words, List<String> more) {
@@ -319,8 +322,10 @@ public final class Cluster implements AutoCloseable {
         return line;
     }
 
-    private static String run(List<String> line) throws IOException {
-        Process process = new ProcessBuilder(line).start();
+    private static String run(List<String> line, Map<String, String> environment) throws IOException {
+        ProcessBuilder builder = new ProcessBuilder(line);
+        builder.environment().putAll(environment);
+        Process process = builder.start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         String errors = new String(process.getErrorStream().readAllBytes(), UTF_8);
         if (process.onExit().join().exitValue() != 0) {

@@ -48,12 +48,16 @@ public record Gateway(String name, String host, int sqlPort, int httpPort, Strin
     }
 
     public HttpURLConnection request(String path, Duration silence, String user, String secret) throws IOException {
+        return request(
+                path, silence, "Basic " + Base64.getEncoder().encodeToString((user + ":" + secret).getBytes(UTF_8)));
+    }
+
+    public HttpURLConnection request(String path, Duration silence, String authorization) throws IOException {
         HttpURLConnection request = (HttpURLConnection)
                 URI.create("http://" + host + ":" + httpPort + path).toURL().openConnection(Proxy.NO_PROXY);
         request.setConnectTimeout((int) silence.toMillis());
         request.setReadTimeout((int) silence.toMillis());
-        request.setRequestProperty(
-                "Authorization", "Basic " + Base64.getEncoder().encodeToString((user + ":" + secret).getBytes(UTF_8)));
+        request.setRequestProperty("Authorization", authorization);
         return request;
     }
 

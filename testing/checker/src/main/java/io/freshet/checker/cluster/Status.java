@@ -17,6 +17,11 @@ public record Status(JsonNode json, List<Node> nodes) {
         return nodes().stream().filter(test).toList();
     }
 
+    /** How many voters each group has. */
+    public int voters() {
+        return nodes(node -> node.role().equals("controller")).size();
+    }
+
     /** The groups of voters that show no leader, as in an election, or when the leader was too slow to answer. */
     public List<String> leaderless() {
         List<String> led = nodes(Node::leader).stream().map(Node::group).toList();

@@ -1,7 +1,9 @@
 package io.freshet.checker.fault;
 
 import io.freshet.checker.client.Alterer;
+import io.freshet.checker.client.Features;
 import io.freshet.checker.client.Replacer;
+import io.freshet.checker.cluster.Status;
 import io.freshet.checker.fault.NodeFault.During;
 import io.freshet.checker.trial.Trials;
 import java.io.IOException;
@@ -65,7 +67,7 @@ public final class Faults {
     }
 
     /** All but those that need an option which the run lacks. Upgrades end once one of the faults played has raised the version. */
-    public static List<String> inTurn(Stage.Setting setting, List<String> played) throws IOException {
+    public static List<String> inTurn(Stage.Setting setting, Status status, List<String> played) throws IOException {
         List<String> names = new ArrayList<>(names());
         if (setting.hasLumen()) {
             names.removeAll(Trials.all().keySet());
@@ -73,6 +75,17 @@ public final class Faults {
         if (setting.sinks().isEmpty()) {
             names.removeAll(matching("sinks/*"));
         }
+        if (!setting.features().has(Features.Extra.BUCKET)) {
+            names.removeAll(matching("bucket/*"));
+        }
+        if (!setting.features().followsAny()) {
+            names.removeAll(matching("followed/*"));
+        }
+        if (status.voters() < Growth.VOTERS) {
+            names.removeAll(matching("two-of-five/*"));
+        }
+        // Each can happen once, and leaves a bigger cluster than was asked for.
+        names.removeAll(matching("grow/*"));
         if (setting.nextRelease() == null
                 || played.stream().anyMatch(matcher("upgrade/whole").or(matcher("upgrade/*-at-raise")))) {
             names.removeAll(matching("upgrade/*"));
@@ -150,6 +163,12 @@ public final class Faults {
         }
         all.put("backup", new Entry(Restores::backUp, 0));
         all.put("restore-cluster", new Entry(Restores::cluster, 0));
+        all.put("bucket/restore-cluster", new Entry(Restores::fromBucket, 0));
+        all.put("followed/restart-servers", new Entry(Scripts::restartFollowed, 0));
+        all.put("grow/source", new Entry(Growth::addSource, 0));
+        all.put("grow/voters", new Entry(Growth::addVoters, 0));
+        all.put("two-of-five/kill", new Entry(stage -> Growth.loseTwo(stage, false), 0));
+        all.put("two-of-five/pause", new Entry(stage -> Growth.loseTwo(stage, true), 0));
         all.put("replace-voter", new Entry(Scripts::replaceVoter, 35));
         all.put("restore-stores", new Entry(Restores::stores, 90));
         all.put("stuck-subscribers", new Entry(Scripts::stuckSubscribers, 60));

@@ -7,7 +7,6 @@ import io.freshet.checker.cluster.Pause;
 import io.freshet.checker.cluster.Status;
 import io.freshet.checker.fault.Fault.Aftermath;
 import io.freshet.checker.judge.Promise;
-import io.freshet.checker.model.View;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -19,18 +18,24 @@ final class Membership {
 
     /** The kinds of node that join and drain. */
     enum Kind {
-        WORKERS(Target.WORKER, 1),
-        GATEWAYS(Target.GATEWAY, 1),
-        REPLICAS(Target.REPLICA, View.SOURCES.size()),
-        SHARDS(Target.STORE_LEADER, 3);
+        WORKERS(Target.WORKER),
+        GATEWAYS(Target.GATEWAY),
+        REPLICAS(Target.REPLICA),
+        SHARDS(Target.STORE_LEADER);
 
         private final Target target;
-        /** How many nodes join when the layout's number is raised by one. */
-        private final int nodes;
 
-        Kind(Target target, int nodes) {
+        Kind(Target target) {
             this.target = target;
-            this.nodes = nodes;
+        }
+
+        /** How many nodes join when the layout's number is raised by one. */
+        int nodes(Status status) {
+            return switch (this) {
+                case WORKERS, GATEWAYS -> 1;
+                case REPLICAS -> sourcesOf(status).size();
+                case SHARDS -> status.voters();
+            };
         }
     }
 
@@ -45,13 +50,16 @@ final class Membership {
         }
         Node example = kind.target.pick(stage);
         List<String> before = namesOf(stage.status(), example.role());
-        String option = "--" + Faults.nameOf(kind) + "=" + (before.size() / kind.nodes + 1);
+        String option = "--" + Faults.nameOf(kind) + "=" + (before.size() / kind.nodes(stage.status()) + 1);
         stage.say("apply " + option);
         stage.cluster().apply(option);
         List<String> joined = namesOf(stage.cluster().status(), example.role()).stream()
                 .filter(name -> !before.contains(name))
                 .toList();
-        check(stage, joined.size() == kind.nodes, "after apply " + option + " the new nodes are " + joined);
+        check(
+                stage,
+                joined.size() == kind.nodes(stage.status()),
+                "after apply " + option + " the new nodes are " + joined);
         Optional<Visitors> visitors = stage.cluster().gateways().stream()
                 .filter(gateway -> joined.contains(gateway.name()))
                 .findAny()
@@ -62,7 +70,7 @@ final class Membership {
             case WORKERS, SHARDS -> List.of(example.name());
             case GATEWAYS -> joined;
             case REPLICAS ->
-                View.SOURCES.stream()
+                sourcesOf(stage.status()).stream()
                         .map(source ->
                                 Scripts.replicasOf(stage, source).getFirst().name())
                         .toList();
@@ -88,6 +96,13 @@ final class Membership {
         List<Node> survivors = stage.status().nodes(Node::runsHere);
         check(stage, survivors.isEmpty(), "these were not restarted: " + survivors);
         return Aftermath.of(stage.withoutWorker());
+    }
+
+    private static List<String> sourcesOf(Status status) {
+        return status.nodes(node -> node.role().equals("replica")).stream()
+                .map(Node::source)
+                .distinct()
+                .toList();
     }
 
     private static List<String> namesOf(Status status, String role) {

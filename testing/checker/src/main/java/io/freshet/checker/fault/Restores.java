@@ -1,18 +1,22 @@
 package io.freshet.checker.fault;
 
 import io.freshet.checker.client.Context;
+import io.freshet.checker.client.Features;
 import io.freshet.checker.client.Heir;
 import io.freshet.checker.cluster.Cluster;
 import io.freshet.checker.cluster.Folders;
 import io.freshet.checker.cluster.Node;
 import io.freshet.checker.cluster.Pause;
+import io.freshet.checker.cluster.Shelter;
 import io.freshet.checker.fault.Fault.Aftermath;
 import io.freshet.checker.judge.Judge;
 import io.freshet.checker.model.Frontier;
+import io.freshet.testkit.S3Server;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -61,12 +65,41 @@ final class Restores {
 
     /** Restores everything as a new cluster beside the running one. The two share a machine, so no time is judged. */
     static Aftermath cluster(Stage stage) throws IOException {
+        Path backup = stage.setting().scratch().resolve("backup");
+        Aftermath aftermath = cluster(stage, Shelter.folder(backup));
+        Folders.delete(backup);
+        return aftermath;
+    }
+
+    /** The same through a bucket. */
+    static Aftermath fromBucket(Stage stage) throws IOException {
+        if (!stage.setting().features().has(Features.Extra.BUCKET)) {
+            stage.notDealt("it needs --with bucket");
+            return Aftermath.of(Limits.NONE);
+        }
+        Path folder = stage.setting().scratch().resolve("bucket");
+        try (S3Server server = new S3Server(folder)) {
+            byte[] key = new byte[32];
+            stage.random().nextBytes(key);
+            Path keyFile =
+                    Files.write(folder.resolve("key"), Base64.getEncoder().encode(key));
+            List<String> words = List.of("s3://" + S3Server.BUCKET + "/checker", "--key-file=" + keyFile);
+            return cluster(stage, new Shelter(words, server.environment()));
+        } catch (InterruptedException e) {
+            throw new IllegalStateException(e);
+        } finally {
+            Folders.delete(folder);
+        }
+    }
+
+    private static Aftermath cluster(Stage stage, Shelter backup) throws IOException {
         Context clients = stage.clients();
         if (!isOnOneMachine(stage) || clients == null) {
             return Aftermath.of(Limits.NONE);
         }
         Frontier before = clients.judge().acknowledged();
-        Path backup = takeBackup(stage);
+        stage.say("back up");
+        stage.cluster().backUp(backup);
         Pause.seconds(1);
         Frontier after = clients.judge().acknowledged();
         Path folder = stage.setting().scratch().resolve("restored");
@@ -79,10 +112,10 @@ final class Restores {
                     restored.gateways().getFirst(),
                     before,
                     after,
-                    stage.setting().hasLumen());
+                    stage.setting().hasLumen(),
+                    stage.setting().features().tallies());
             stage.say("the new cluster has answered");
         }
-        Folders.delete(backup);
         Files.move(
                 folder.resolve("logs"),
                 Files.createTempDirectory(stage.setting().scratch(), "restored").resolve("logs"));
@@ -101,7 +134,7 @@ final class Restores {
     private static Path takeBackup(Stage stage) throws IOException {
         Path backup = stage.setting().scratch().resolve("backup");
         stage.say("back up");
-        stage.cluster().backUp(backup);
+        stage.cluster().backUp(Shelter.folder(backup));
         return backup;
     }
 

@@ -4,6 +4,7 @@ import io.freshet.bench.scenario.Fencing;
 import io.freshet.checker.client.BulkLoader;
 import io.freshet.checker.client.Context;
 import io.freshet.checker.client.Errand;
+import io.freshet.checker.client.Features;
 import io.freshet.checker.client.LogFollower;
 import io.freshet.checker.client.Sleepers;
 import io.freshet.checker.cluster.Cluster;
@@ -228,6 +229,11 @@ final class Scripts {
             stage.notDealt("the cluster has only one machine");
             return Aftermath.of(Limits.ONE_NODE);
         }
+        loseTogether(stage, nodes, isSilent);
+        return Aftermath.of(stage.withoutWorker());
+    }
+
+    static void loseTogether(Stage stage, List<Node> nodes, boolean isSilent) throws IOException {
         stage.strike(isSilent ? "pause" : "kill", nodes);
         if (isSilent) {
             stage.cluster().pause(nodes);
@@ -238,7 +244,6 @@ final class Scripts {
             stage.stayDown(nodes, MACHINE_SECONDS);
             stage.cluster().start(nodes);
         }
-        return Aftermath.of(stage.withoutWorker());
     }
 
     /** Lets a client change the catalog for a while, with no other fault. */
@@ -247,6 +252,17 @@ final class Scripts {
         Pause.seconds(20);
         errand.ifPresent(Errand::stop);
         return new Aftermath(Limits.ONE_NODE, () -> errand.ifPresent(stage::finish));
+    }
+
+    /** Views that don't read the servers must notice nothing. */
+    static Aftermath restartFollowed(Stage stage) {
+        Features features = stage.setting().features();
+        if (!features.followsAny()) {
+            stage.notDealt("it needs --with kafka or mysql");
+        }
+        stage.say("kill the servers that are followed");
+        features.restartServers(Blow.SECONDS);
+        return Aftermath.of(new Limits(List.of(Features.FOLLOWED), List.of(), List.of()));
     }
 
     static Aftermath stuckSubscribers(Stage stage) {

@@ -2,6 +2,7 @@ package io.freshet.checker.fault;
 
 import io.freshet.checker.client.Context;
 import io.freshet.checker.client.Errand;
+import io.freshet.checker.client.Features;
 import io.freshet.checker.cluster.Cluster;
 import io.freshet.checker.cluster.Node;
 import io.freshet.checker.cluster.Pause;
@@ -41,6 +42,7 @@ public record Stage(
     public record Setting(
             Cluster cluster,
             Sinks sinks,
+            Features features,
             Verdict verdict,
             Path scratch,
             boolean hasLumen,

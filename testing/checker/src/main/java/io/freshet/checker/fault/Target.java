@@ -13,7 +13,7 @@ enum Target {
     CONTROLLER_FOLLOWER("controller", false),
     STORE_LEADER("store", true),
     STORE_FOLLOWER("store", false),
-    /** Idle unless a PostgreSQL source is followed. */
+    /** Idle unless a database or a topic is followed. */
     CAPTURE("capture", false),
     /** One that holds a lease. */
     WORKER("worker", false),
@@ -32,7 +32,10 @@ enum Target {
     }
 
     List<Node> all(Stage stage) {
-        return stage.status().nodes(node -> node.role().equals(role) && (this == CAPTURE || node.leader() == isLeader));
+        return stage.status()
+                .nodes(node -> node.role().equals(role)
+                        && (this == CAPTURE || node.leader() == isLeader)
+                        && !node.source().equals(Growth.SOURCE));
     }
 
     Node pick(Stage stage) {

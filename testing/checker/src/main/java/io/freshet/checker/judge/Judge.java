@@ -76,6 +76,13 @@ public final class Judge implements AutoCloseable {
 
     /** Takes a sighting, whose frontier a promise requires to be at or after {@code least}. */
     public void saw(Sighting sighting, Promise promise, Frontier least) {
+        if (sawInOrder(sighting, promise, least)) {
+            arrived.add(sighting);
+        }
+    }
+
+    /** The same for a view that the ledgers can't recompute. It says whether the frontier names the view's sources. */
+    public boolean sawInOrder(Sighting sighting, Promise promise, Frontier least) {
         Frontier frontier = sighting.frontier();
         verdict.note(sighting + " " + Objects.hashCode(sighting.rows()));
         verdict.check(promise, frontier.covers(least), () -> sighting + ", which is behind " + least);
@@ -83,8 +90,8 @@ public final class Judge implements AutoCloseable {
                 .equals(sighting.view().sources());
         if (verdict.check(Promise.EXACT, namesItsSources, () -> sighting + ", which names the wrong sources")) {
             published.merge(sighting.view().name(), frontier, Frontier::join);
-            arrived.add(sighting);
         }
+        return namesItsSources;
     }
 
     public void told(ReportedLag lag) {

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * time, and the log's own rows must agree.
  */
 public final class Ledger {
-    /** Acknowledgements overtake each other by less than there are writers. */
-    private static final int OVERTAKING = 2 * Books.WRITERS;
+    /** Acknowledgements overtake each other by less than there are transactions under way. */
+    private static final int OVERTAKING = 2 * (Books.PINGER + Books.LONGEST_PIPELINE);
 
     /** A row of the source's log. A row is its three values. */
     public record Change(
@@ -147,7 +147,7 @@ public final class Ledger {
     }
 
     /** The latest time at which a commit up to the position was sent, or the least long. */
-    long lastSentUpTo(long position) {
+    public long lastSentUpTo(long position) {
         Map.Entry<Long, Long> entry = latestSentAt.floorEntry(position);
         return entry == null ? Long.MIN_VALUE : entry.getValue();
     }

@@ -11,6 +11,12 @@ public record Books(Map<Long, Account> accounts, Map<Long, Receipt> writers) {
 
     public static final int WRITERS = 10;
 
+    /** The ids of two further writers: one sends pipelines, and one also inserts rows that expire. */
+    public static final int PIPELINER = WRITERS;
+
+    public static final int PINGER = WRITERS + 1;
+    public static final int LONGEST_PIPELINE = 20;
+
     /** A row of {@link Table#ACCOUNTS}, without its key. */
     public record Account(long branch, long balance) {}
 
@@ -23,7 +29,7 @@ public record Books(Map<Long, Account> accounts, Map<Long, Receipt> writers) {
         for (long id = 0; id < ACCOUNT_NUMBERS * 3 / 4; id++) {
             books.accounts.put(id, new Account(id % BRANCHES, 1000));
         }
-        for (long id = 0; id < WRITERS; id++) {
+        for (long id = 0; id <= PINGER; id++) {
             books.writers.put(id, new Receipt(0, 0));
         }
         return books;

@@ -10,15 +10,13 @@ import java.util.stream.Collectors;
 /**
  * A position for each of some sources. The checker has its own, so that it shares no mistake with the engine's.
  *
- * @param history the entry that it has after a whole restart, or 0. It is only ever passed back, and takes no part in any comparison.
+ * @param guards the entries that guard resuming. They are only ever passed back, and take no part in any comparison.
  */
-public record Frontier(SortedMap<String, Long> positions, long history) {
+public record Frontier(SortedMap<String, Long> positions, Map<String, Long> guards) {
     public static final Frontier EMPTY = new Frontier(Collections.emptySortedMap());
 
-    private static final String HISTORY = "freshet";
-
     public Frontier(SortedMap<String, Long> positions) {
-        this(positions, 0);
+        this(positions, Map.of());
     }
 
     /** Takes only the documented form, with the names in alphabetical order. */
@@ -32,8 +30,10 @@ public record Frontier(SortedMap<String, Long> positions, long history) {
             }
             positions.put(source, Long.parseLong(entry.substring(colon + 1)));
         }
-        Long history = positions.remove(HISTORY);
-        return new Frontier(positions, history == null ? 0 : history);
+        SortedMap<String, Long> guards = positions.subMap("freshet", "freshet/");
+        Map<String, Long> kept = Map.copyOf(guards);
+        guards.clear();
+        return new Frontier(positions, kept);
     }
 
     public static Frontier of(String source, long position) {
@@ -75,9 +75,7 @@ public record Frontier(SortedMap<String, Long> positions, long history) {
     @Override
     public String toString() {
         SortedMap<String, Long> entries = new TreeMap<>(positions);
-        if (history != 0) {
-            entries.put(HISTORY, history);
-        }
+        entries.putAll(guards);
         return entries.entrySet().stream()
                 .map(entry -> entry.getKey() + ":" + entry.getValue())
                 .collect(Collectors.joining(","));

@@ -2,7 +2,10 @@ package io.freshet.checker.model;
 
 import io.freshet.checker.model.Books.Account;
 import io.freshet.checker.model.Books.Receipt;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** One statement of a transaction, and what it means. Most are not idempotent, so a repeat would show. */
 public sealed interface Step {
@@ -29,6 +32,29 @@ public sealed interface Step {
         @Override
         public boolean replay(Books books) {
             books.writers().computeIfPresent(writer, (_, old) -> new Receipt(ticket, old.commits() + 1));
+            return true;
+        }
+    }
+
+    /** Inserts some rows that will expire, and are in no books. */
+    record Ping(long ticket) implements Step {
+        public static final String SOURCE = "shipments";
+        public static final int ROWS = 5;
+
+        @Override
+        public String sql(String source) {
+            return IntStream.range(0, ROWS)
+                    .mapToObj(row -> "(?, " + row + ", now())")
+                    .collect(Collectors.joining(", ", "INSERT INTO " + source + ".audit_pings VALUES ", ""));
+        }
+
+        @Override
+        public List<Long> parameters() {
+            return Collections.nCopies(ROWS, ticket);
+        }
+
+        @Override
+        public boolean replay(Books books) {
             return true;
         }
     }

@@ -3,6 +3,7 @@ package io.freshet.checker.trial;
 import io.freshet.checker.cluster.Folders;
 import io.freshet.checker.cluster.Node;
 import io.freshet.checker.cluster.Pause;
+import io.freshet.checker.cluster.Shelter;
 import io.freshet.checker.judge.Promise;
 import io.freshet.checker.model.Frontier;
 import java.io.File;
@@ -33,7 +34,7 @@ final class Disks {
     static void storeFromBeforeRestore(Scene scene) throws IOException {
         Path backup = scene.scratch("backup");
         Path copies = scene.scratch("copies");
-        scene.cluster.backUp(backup);
+        scene.cluster.backUp(Shelter.folder(backup));
         Pause.seconds(2);
         for (Node voter : killFirstStores(scene)) {
             Folders.copy(voter.folder(), copies.resolve(voter.name()));

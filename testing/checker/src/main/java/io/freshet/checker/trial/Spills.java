@@ -4,6 +4,7 @@ import io.freshet.checker.cluster.Cluster;
 import io.freshet.checker.cluster.Folders;
 import io.freshet.checker.cluster.Node;
 import io.freshet.checker.cluster.Pause;
+import io.freshet.checker.cluster.Shelter;
 import io.freshet.checker.judge.Promise;
 import java.io.File;
 import java.io.IOException;
@@ -165,7 +166,7 @@ final class Spills {
 
     private static void checkRestored(Scene scene, Path backup, String table, int rows) throws IOException {
         Path folder = scene.scratch("restored");
-        try (Cluster restored = Cluster.restore(backup, folder, scene.sparePort())) {
+        try (Cluster restored = Cluster.restore(Shelter.folder(backup), folder, scene.sparePort())) {
             Session heir = scene.session(restored.gateways().getFirst(), Map.of());
             scene.checkRows(
                     Promise.RESTORED, "the backup of " + table, ids(rows), heir.persist("SELECT id FROM " + table));
