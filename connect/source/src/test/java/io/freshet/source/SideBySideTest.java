@@ -182,6 +182,20 @@ class SideBySideTest {
     }
 
     @Test
+    void anOpenTransactionStaysListedWhileItGrows() {
+        Transaction load = source.writer.begin();
+        source.execute(load, BIG);
+        source.sim.runUntil(() -> !open.isEmpty(), PROMPT);
+        BigTransaction.Id early = open.getFirst().id();
+        for (int round = 0; round < 3; round++) {
+            source.execute(load, BIG);
+            source.sim.runFor(Duration.ofSeconds(4));
+            assertThat(open).extracting(BigTransaction::id).containsExactly(early);
+        }
+        source.sim.runUntil(() -> open.isEmpty(), Duration.ofSeconds(13));
+    }
+
+    @Test
     void aTransactionMayAskToBePreparedOrNot() {
         Transaction off = source.writer.begin();
         off.prepare(Prepare.OFF);

@@ -12,11 +12,14 @@ import java.util.WeakHashMap;
 
 /**
  * Begins a big transaction in the log while its statements still run, so that its shadows, which take seconds to make, are there for its
- * first piece. An open transaction may never commit, and others' shadows wait behind its own. So it is given up after a few seconds, and
- * begun again at its commit: one that runs for longer than that has little to gain.
+ * first piece. An open transaction may never commit, and others' shadows wait behind its own. So it is given up after a few seconds,
+ * unless it is still growing fast and keeps no other waiting, and begun again at its commit.
  */
 final class EarlyBegins {
     private static final Duration PATIENCE = Duration.ofSeconds(6);
+
+    /** After a minute without a piece it would lose its shadows anyway. */
+    private static final int MOST_RENEWALS = 8;
 
     private record Begun(PieceLog pieces, Timer expiry) {}
 
@@ -39,9 +42,18 @@ final class EarlyBegins {
 
     void begin(Workspace workspace) {
         tried.add(workspace);
-        begun.put(
-                workspace,
-                new Begun(new PieceLog(env, parts, workspace, true), env.schedule(PATIENCE, () -> giveUp(workspace))));
+        keep(workspace, new PieceLog(env, parts, workspace, true), MOST_RENEWALS);
+    }
+
+    private void keep(Workspace workspace, PieceLog pieces, int renewals) {
+        long wantedRows = workspace.loggedRows() + parts.preparations().leastRows();
+        begun.put(workspace, new Begun(pieces, env.schedule(PATIENCE, () -> {
+            if (renewals > 0 && workspace.loggedRows() >= wantedRows && parts.preparations().count() == 1) {
+                keep(workspace, pieces, renewals - 1);
+            } else {
+                giveUp(workspace);
+            }
+        })));
     }
 
     /** The log for a commit's pieces, which may have been begun already. */

@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shares the loop among the {@link Lane}'s jobs. In each round the short ones get one turn, first come first served, so that few of them
- * overlap and conflict. The long ones get another, each in its turn, unless the maps are short of room or
- * commits are queueing.
+ * overlap and conflict. The long ones then get their share of the time, each in its turn, unless the maps are short of room.
  */
 final class LaneTurns {
     /** One job at a time may gather more rows than this for its answer, since the heap has room for only one such. */
@@ -88,7 +87,7 @@ final class LaneTurns {
         spareBytes = storage.hasRoom() ? SPARE_BYTES : spareBytes;
         boolean isTight = !storage.hasRoomToSpare();
         boolean hasMore = spareBytes > 0 && serveShort();
-        hasMore |= !isTight && serveLong();
+        hasMore |= !isTight && slice.serveLong(this::serveLong);
         if (hasMore) {
             wake(isCrowded);
         } else if (isTight && !awaitsRoom) {
@@ -120,9 +119,6 @@ final class LaneTurns {
         LaneJob next = isSealing() ? null : nextLong();
         if (next == null) {
             return false;
-        }
-        if (!slice.admitsBulk()) {
-            return true;
         }
         lastLongAge = next.age;
         Turn turn = newTurn();

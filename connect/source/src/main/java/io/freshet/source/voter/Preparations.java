@@ -110,6 +110,10 @@ final class Preparations {
         return leastRows;
     }
 
+    int count() {
+        return open.size();
+    }
+
     /** @param onFree is run whenever the seal may have ceased to be held */
     Preparation begin(BigTransaction.Id id, List<Long> tables, long rows, Runnable onFree) {
         Preparation preparation = new Preparation(new BigTransaction(id, tables, rows, 0, id.start(), false), onFree);

@@ -55,9 +55,14 @@ final class Primary {
         return acknowledgements.acknowledged();
     }
 
-    /** See {@link TimeSlice#admitsBulk}. */
-    boolean admitsBulk() {
-        return slice.admitsBulk();
+    /** See {@link TimeSlice#admitsMerge}. */
+    boolean admitsMerge() {
+        return slice.admitsMerge();
+    }
+
+    /** The loop has just spent so long on staging a piece. */
+    void onStaged(long nanos) {
+        slice.chargeLong(nanos);
     }
 
     Link.Listener<WriterProtocol.Request> acceptWriter(WriterLink<WriterProtocol.Reply> link) {

@@ -463,7 +463,15 @@ final class Scheduler {
         if (!parked.isEmpty()) {
             List<Submission> waiting = parked;
             parked = new ArrayList<>();
-            waiting.forEach(this::run);
+            int done = 0;
+            while (done < waiting.size() && !slice.isSpent()) {
+                run(waiting.get(done++));
+            }
+            // Parking each of them again would take more of every turn the more there are.
+            if (done < waiting.size()) {
+                parked.addAll(waiting.subList(done, waiting.size()));
+                awaitTurn();
+            }
         }
     }
 }

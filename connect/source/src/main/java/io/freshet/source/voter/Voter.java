@@ -47,7 +47,7 @@ public final class Voter implements StateMachine<LogPoint> {
         this.window = EntryWindow.ofVoter(env);
         this.group = ReplicatedGroup.start(env, this);
         this.housekeeper =
-                new Housekeeper(env, group.storage(), () -> database, () -> primary == null || primary.admitsBulk());
+                new Housekeeper(env, group.storage(), () -> database, () -> primary == null || primary.admitsMerge());
         group.storage().keepInFiles(visitor -> forEachBaseIf(primary == null, visitor));
         group.storage().keepOnHeap(visitor -> forEachBaseIf(primary != null, visitor));
         group.serveWriters(WriterProtocol.PROTOCOL, link -> primary().acceptWriter(link));
@@ -63,6 +63,7 @@ public final class Voter implements StateMachine<LogPoint> {
 
     @Override
     public LogPoint apply(byte[] command) {
+        long began = env.nanoTime();
         LogEntry entry = COMMANDS.decode(command);
         LogPoint before = database.point();
         CommittedEntry committed = new CommittedEntry(before.lineage(), before.after(entry, command), entry);
@@ -75,6 +76,9 @@ public final class Voter implements StateMachine<LogPoint> {
         } else {
             database.applyOwn(committed);
             primary.onApplied(entry);
+            if (entry instanceof LogEntry.Piece) {
+                primary.onStaged(env.nanoTime() - began);
+            }
         }
         housekeeper.onApplied(entry);
         return committed.point();

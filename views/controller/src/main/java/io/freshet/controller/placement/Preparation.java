@@ -89,6 +89,11 @@ final class Preparation {
         return isListed && !isReleased;
     }
 
+    /** Whether it was begun early, and its statements still run. */
+    boolean awaitsPieces() {
+        return isHeld() && latest != null && !latest.isLogged() && latest.loggedBytes() == 0;
+    }
+
     boolean isLogged() {
         return latest != null && latest.isLogged();
     }

@@ -30,8 +30,12 @@ final class ShadowWatch {
         return upcoming;
     }
 
-    /** Takes what each range last reported. */
-    void observe(List<@Nullable Readiness> ranges, Duration now) {
+    /**
+     * Takes what each range last reported.
+     *
+     * @param awaitsPieces whether there has been nothing to read yet, so that standing still is no stall
+     */
+    void observe(List<@Nullable Readiness> ranges, boolean awaitsPieces, Duration now) {
         long least = Long.MAX_VALUE;
         long lastPieceAt = 0;
         for (Readiness range : ranges) {
@@ -43,7 +47,7 @@ final class ShadowWatch {
         }
         if (ranges.getFirst() instanceof Readiness.Ahead first) {
             boolean hasAll = first.mirrored() >= lastPieceAt;
-            if (least > through || (hasAll && !isMirrored)) {
+            if (least > through || awaitsPieces || (hasAll && !isMirrored)) {
                 advancedAt = now;
             }
             through = least;
