@@ -4,17 +4,17 @@ import io.freshet.bench.drive.BigStatement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The big statements of a run, one after another.
  *
- * @param blow what happens while the last of them runs
- * @param blowAfter counted from that statement's start
+ * @param blows what happens while the last so many of them run, one to each
+ * @param blowAfter counted from the statement's start
  */
-public record BigPlan(
-        List<BigStatement> statements, int rows, @Nullable Blow blow, Duration blowAfter) {
-    public static final BigPlan NONE = new BigPlan(List.of(), 0, null, Duration.ZERO);
+public record BigPlan(List<BigStatement> statements, int rows, List<Blow> blows, Duration blowAfter) {
+    public static final BigPlan NONE = new BigPlan(List.of(), 0, List.of(), Duration.ZERO);
 
     /** The statement is cancelled, or a node is killed. */
     public enum Blow {
@@ -38,7 +38,18 @@ public record BigPlan(
     }
 
     public boolean kills() {
-        return blow != null && blow != Blow.ABORT;
+        return blows.stream().anyMatch(blow -> blow != Blow.ABORT);
+    }
+
+    public @Nullable Blow blowAt(int statement) {
+        int place = statement - (statements.size() - blows.size());
+        return place < 0 ? null : blows.get(place);
+    }
+
+    /** Whether a statement that is cancelled leaves the batch as the next expects it. */
+    public boolean outlastsAborts() {
+        return IntStream.range(0, statements.size() - 1)
+                .allMatch(place -> blowAt(place) != Blow.ABORT || statements.get(place) == BigStatement.UPDATE);
     }
 
     /** Whether each COPY finds the batch gone, and each other statement finds it there. */

@@ -55,8 +55,7 @@ public final class BigScript {
         List<BigFigures> figures = new ArrayList<>();
         try (BigWriter writer = new BigWriter(run, stage.writers(), stage.gateways(), files, plan.rows())) {
             for (BigStatement statement : plan.statements()) {
-                boolean isLast = figures.size() == plan.statements().size() - 1;
-                figures.add(script.play(writer, statement, isLast ? plan.blow() : null));
+                figures.add(script.play(writer, statement, plan.blowAt(figures.size())));
             }
         }
         return figures;

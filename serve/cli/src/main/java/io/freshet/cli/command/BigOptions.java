@@ -33,9 +33,11 @@ final class BigOptions {
 
     @Option(
             names = "--big-fault",
+            split = ",",
             paramLabel = "F",
-            description = "Cancel the last big statement, or kill a node while it runs: ${COMPLETION-CANDIDATES}.")
-    private BigPlan.@Nullable Blow blow;
+            description = "Cancel the last big statement, or kill a node while it runs: ${COMPLETION-CANDIDATES}."
+                    + " Several go to the last statements, one to each.")
+    private List<BigPlan.Blow> blows = List.of();
 
     @Option(
             names = "--big-fault-after",
@@ -52,16 +54,18 @@ final class BigOptions {
         require(statements.isEmpty() || scenario == Scenario.BIG, "--big is for the scenario big, not " + scenario);
         List<BigStatement> chosen = statements.isEmpty() ? scenario.bigStatements() : statements;
         if (chosen.isEmpty()) {
-            require(rows == null && blow == null && blowAfter == null, "--big-rows and --big-fault need --big");
+            require(rows == null && blows.isEmpty() && blowAfter == null, "--big-rows and --big-fault need --big");
             return BigPlan.NONE;
         }
         int count = rows == null ? (int) Math.ceil(USUAL_ROWS * scale) : rows;
         require(count >= 1 && count <= Batch.MOST_ROWS, "--big-rows must be from 1 to " + Batch.MOST_ROWS);
         require(
-                blowAfter == null || (blow != null && blowAfter >= 0),
+                blowAfter == null || (!blows.isEmpty() && blowAfter >= 0),
                 "--big-fault-after needs --big-fault, and can't be negative");
         Duration after = blowAfter == null ? Duration.ofNanos(USUAL_NANOS_A_ROW * count) : Duration.ofMillis(blowAfter);
-        BigPlan plan = new BigPlan(chosen, count, blow, after);
+        require(blows.size() <= chosen.size(), "--big-fault has more faults than there are statements");
+        BigPlan plan = new BigPlan(chosen, count, blows, after);
+        require(plan.outlastsAborts(), "--big-fault can abort only an update, or the last statement");
         require(plan.isPossible(), "in --big, only copy can follow delete, and copy can follow nothing else");
         return plan;
     }
