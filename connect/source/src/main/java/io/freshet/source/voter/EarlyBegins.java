@@ -48,7 +48,9 @@ final class EarlyBegins {
     private void keep(Workspace workspace, PieceLog pieces, int renewals) {
         long wantedRows = workspace.loggedRows() + parts.preparations().leastRows();
         begun.put(workspace, new Begun(pieces, env.schedule(PATIENCE, () -> {
-            if (renewals > 0 && workspace.loggedRows() >= wantedRows && parts.preparations().count() == 1) {
+            if (renewals > 0
+                    && workspace.loggedRows() >= wantedRows
+                    && parts.preparations().count() == 1) {
                 keep(workspace, pieces, renewals - 1);
             } else {
                 giveUp(workspace);

@@ -165,7 +165,9 @@ public final class Preparations {
     /** Reads the workers' reports, asks for checkpoints, and releases the seals that have nothing left to wait for. */
     public void observe(List<Group> groups) {
         watchTheClock(groups);
-        shadows.values().forEach(shadow -> shadow.observe(workers.readiness(shadow.run()), preparationOf(shadow).awaitsPieces(), now));
+        shadows.values()
+                .forEach(shadow -> shadow.observe(
+                        workers.readiness(shadow.run()), preparationOf(shadow).awaitsPieces(), now));
         preparations
                 .entrySet()
                 .removeIf(each -> !each.getValue().isListed()
