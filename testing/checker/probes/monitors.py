@@ -56,6 +56,7 @@ def search(user, password):
     connection = cluster.connect(user=user, password=password, options="-c statement_timeout=30s")
     everything = "SELECT oid::regclass::text, oid FROM pg_class WHERE relkind IN ('r', 'v', 'm') AND oid::regclass::text <> 's.t'"
     queries = ["SELECT * FROM s.t LIMIT 5", "SELECT * FROM freshet.changes('s', 0, 2)"]
+    queries += [f"TABLE freshet.{name}" for name in ("definitions", "nodes", "sinks", "sources", "views")]
     for name, oid in admin.execute(everything):
         queries.append(f"SELECT * FROM {name}")
         if name in ("plain", "hot", "failing"):
