@@ -1,7 +1,7 @@
 package io.freshet.core;
 
 /** A statement or a value was refused. It is the client's to mend, so it carries no stack trace. */
-public final class SqlException extends RuntimeException {
+public class SqlException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final transient SqlError error;

@@ -77,8 +77,6 @@ public final class Catalog {
     /** In a {@link #preview}, the catalog that it was made from. */
     private @Nullable Catalog previewed;
 
-    private boolean borrows;
-
     private record TableName(String source, String name) {}
 
     /** A catalog in a form that {@code Codec} can encode. */
@@ -601,46 +599,18 @@ public final class Catalog {
         return then;
     }
 
-    /**
-     * This catalog as the transaction that made these requests sees it: as if they had been switched to. Other requests of
-     * their switches may yet be given up, so they stay pending, unless the preview {@link #borrows}.
-     */
+    /** This catalog as the transaction that made these requests sees it: as if they had been switched to. */
     public Catalog preview(Collection<ViewDef> requested) {
-        if (!replacements.isShared(requested)) {
-            return previewSwitches(requested);
-        }
-        try {
-            Catalog ahead = ahead();
-            ahead.replacements.promoteOnly(requested, version);
-            return ahead;
-        } catch (SqlException _) {
-            Catalog ahead = previewSwitches(requested);
-            ahead.borrows = true;
-            return ahead;
-        }
+        Catalog ahead = new Catalog(version, entries());
+        ahead.previewed = this;
+        replacements.switchesOf(requested).forEach(members -> members.forEach(ahead.replacements::promote));
+        return ahead;
     }
 
     /** For a listing, which must not have the rest of a transaction without the definitions that it gave views. Their switch is logged later. */
     public Catalog withCommittedViews() {
         List<ViewDef> committed = replacements.committed();
-        return committed.isEmpty() ? this : previewSwitches(committed);
-    }
-
-    private Catalog previewSwitches(Collection<ViewDef> requested) {
-        Catalog ahead = ahead();
-        replacements.switchesOf(requested).forEach(members -> members.forEach(ahead.replacements::promote));
-        return ahead;
-    }
-
-    private Catalog ahead() {
-        Catalog ahead = new Catalog(version, entries());
-        ahead.previewed = this;
-        return ahead;
-    }
-
-    /** Whether this is a {@link #preview} that has other transactions' pending definitions, since its own can't do without them. */
-    public boolean borrows() {
-        return borrows;
+        return committed.isEmpty() ? this : preview(committed);
     }
 
     /** The definition that has this view's name for now. It is another only in a {@link #preview}. */

@@ -1,6 +1,5 @@
 package io.freshet.catalog;
 
-import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
@@ -55,12 +54,8 @@ final class Rebinding {
         if (reader.isOfThisDialect()
                 && needed.cardinality() == outputs.size()
                 && ColumnUse.usesWholeRows(reader.plan())) {
-            throw new SqlError(
-                            SqlState.SERIALIZATION_FAILURE,
-                            "could not serialize access because materialized view " + reader.name()
-                                    + " uses whole rows of " + view.name() + ", whose columns are being replaced",
-                            Replacements.AFTER_THE_SWITCH)
-                    .toException();
+            throw new PendingConflict("materialized view " + reader.name() + " uses whole rows of " + view.name()
+                    + ", whose columns are being replaced");
         }
         return new Plan.Project(view.scan(), outputs);
     }

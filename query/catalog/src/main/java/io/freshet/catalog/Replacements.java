@@ -43,30 +43,16 @@ import org.jspecify.annotations.Nullable;
  * closes its switch in the very change that commits it. To spare readers the fill, it first <em>prepares</em> the same requests:
  * their drafts are computed, but never close, and the commit takes them over.
  *
+ * <p>A switch has the requests of one transaction at most: see {@link ViewLocks}.
+ *
  * <p>A view whose table is being copied afresh would go wrong with its next step, and its draft can't be filled yet. So it is
  * <em>frozen</em> until its switch: the stores go on showing it, and take no more steps of it.
  */
 public final class Replacements {
-    /** The detail of a conflict that lasts for as long as a new definition fills. */
-    public static final String AFTER_THE_SWITCH = "Run it again once the replacement has ended.";
-
-    /** The refusal of a change that would disturb a switch which is closing. It may be made once that has ended. */
-    public static final SqlError BEING_REPLACED = new SqlError(
-            SqlState.SERIALIZATION_FAILURE, "could not serialize access because a view is being replaced just now");
-
-    /** How prepared requests end if another transaction commits first in their switch. They may be made again. */
-    public static final SqlError OUTRUN =
-            CatalogEdit.changedMeanwhile("a view in the same switch").error();
-
-    /** How requests end that are given up with another transaction's. */
-    public static final SqlError BYSTANDER = new SqlError(
+    /** How requests end that their gateway gives up, or that can't do without one that is given up. */
+    public static final SqlError GIVEN_UP = new SqlError(
             SqlState.SERIALIZATION_FAILURE,
             "could not serialize access because another replacement in the same switch was given up");
-
-    /** For a transaction that would see or use another's pending definitions. */
-    public static final SqlError ENTANGLED = new SqlError(
-            SqlState.SERIALIZATION_FAILURE,
-            "could not serialize access because another session's replacement in the same switch has not taken over");
 
     /** Far more than can end while a gateway waits to hear of one, or repeats its request. */
     private static final int KEPT_ENDINGS = 256;
@@ -221,7 +207,7 @@ public final class Replacements {
     /** Fails with 40001 while a committed transaction's views have yet to take on this edition of a plain view or function. */
     public void requireSwitchedTo(long edition) {
         if (committed().stream().anyMatch(view -> view.words().editions().contains(edition))) {
-            throw BEING_REPLACED.toException();
+            throw ViewLocks.refusal();
         }
     }
 
@@ -276,12 +262,11 @@ public final class Replacements {
                 .toList();
     }
 
-    /** Whether other requests than these are pending in their switches. */
-    public boolean isShared(Collection<ViewDef> own) {
-        Set<Long> others = relationsOf(requested());
-        others.removeAll(relationsOf(pendingOf(own)));
-        return !others.isEmpty()
-                && switchesOf(own).stream().flatMap(List::stream).anyMatch(draft -> others.contains(draft.relation()));
+    /** The requests that transactions have made. */
+    List<Request> ofStatements() {
+        return requests.stream()
+                .filter(request -> request.batch > 0 && request.forced == null)
+                .toList();
     }
 
     private List<ViewDef> pendingOf(Collection<ViewDef> own) {
@@ -319,13 +304,6 @@ public final class Replacements {
             throw CatalogEdit.missing(view.name());
         }
         end(earlier -> earlier.view.relation() == view.relation() && earlier.batch == batch, null);
-        if (requestFor(view)
-                        .filter(rival ->
-                                rival.stage == null && !rival.view.sql().equals(view.sql()))
-                        .isPresent()
-                && isTakenAlong(view, current, batch)) {
-            throw beingReplaced(view);
-        }
         overtake(view, "replaced again");
         requests.add(newRequest(view, batch, null));
         if (view.isPlannedAs(current)) {
@@ -333,25 +311,6 @@ public final class Replacements {
             // It needs no new rows, but its labels may have been renamed.
             named.update(current.withMeanings(view.meanings()));
         }
-    }
-
-    /** Whether it has the present query, and is planned again only for something else that its transaction replaces. */
-    private boolean isTakenAlong(ViewDef view, ViewDef current, long batch) {
-        Set<Long> inputs = inputsOf(view).collect(Collectors.toSet());
-        return view.isWrittenAs(current)
-                && !view.isPlannedAs(current)
-                && (!view.words().editions().equals(current.words().editions())
-                        || requests.stream()
-                                .anyMatch(own -> own.batch == batch && inputs.contains(own.view.relation())));
-    }
-
-    /** The refusal of a statement that would overtake a view's pending replacement without naming the view. */
-    public static SqlException beingReplaced(ViewDef view) {
-        return new SqlError(
-                        SqlState.SERIALIZATION_FAILURE,
-                        "could not serialize access because materialized view " + view.name() + " is being replaced",
-                        AFTER_THE_SWITCH)
-                .toException();
     }
 
     /**
@@ -406,19 +365,15 @@ public final class Replacements {
         for (int size = 0; size < above.size(); ) {
             size = above.size();
             all.stream()
-                    .filter(view -> inputsOf(view).anyMatch(above::contains))
+                    .filter(view -> view.scannedRelations().anyMatch(above::contains))
                     .forEach(view -> above.add(view.relation()));
         }
         return Stream.concat(
                         above.stream(),
                         all.stream()
                                 .filter(view -> above.contains(view.relation()))
-                                .flatMap(Replacements::inputsOf))
+                                .flatMap(ViewDef::scannedRelations))
                 .collect(Collectors.toSet());
-    }
-
-    private static Stream<Long> inputsOf(ViewDef view) {
-        return view.plan().find(Plan.ViewScan.class).stream().map(Plan.ViewScan::relation);
     }
 
     private void freezeOrClose(List<ViewDef> members, Predicate<ViewDef> cannotStep) {
@@ -470,23 +425,12 @@ public final class Replacements {
         requests.replaceAll(request -> request.batch == batch ? request.at(Stage.PREPARING) : request);
     }
 
-    /**
-     * Closes the switches of a batch that has been settled. Another transaction that is only preparing in one of them must not
-     * take effect with it, and is given up.
-     */
+    /** Closes the switches of a batch that has been settled. */
     void commit(long batch) {
         List<ViewDef> own = requests.stream()
                 .filter(request -> request.batch == batch)
                 .map(Request::view)
                 .toList();
-        List<Request> rivals = switchesOf(own).stream()
-                .flatMap(this::requestsOf)
-                .filter(Request::precedesCommit)
-                .toList();
-        if (!rivals.isEmpty()) {
-            rivals.forEach(rival -> end(request -> request.batch == rival.batch, OUTRUN));
-            settle(batch);
-        }
         switchesOf(own).forEach(members -> members.forEach(draft -> closing.add(draft.id())));
         requests.replaceAll(request -> request.batch == batch ? request.at(Stage.COMMITTED) : request);
     }
@@ -495,19 +439,14 @@ public final class Replacements {
     private void overtake(ViewDef view, String fate) {
         requestFor(view).ifPresent(own -> {
             if (own.stage == Stage.COMMITTED) {
-                throw BEING_REPLACED.toException();
+                throw ViewLocks.refusal();
             }
             end(
                     request -> request.view.relation() == view.relation()
                             || (request.batch == own.batch && Boolean.TRUE.equals(own.tied)),
-                    // Two that were run again without end would overtake each other for ever.
                     own.precedesCommit()
-                            ? new SqlError(
-                                    SqlState.SERIALIZATION_FAILURE,
-                                    CatalogEdit.changedMeanwhile("materialized view " + view.name())
-                                            .error()
-                                            .message(),
-                                    AFTER_THE_SWITCH)
+                            ? CatalogEdit.changedMeanwhile("materialized view " + view.name())
+                                    .error()
                             : concurrent(view, fate));
         });
     }
@@ -534,19 +473,19 @@ public final class Replacements {
             } else if (meant != null) {
                 giveUpCauseOf(meant, reason);
                 if (!canAllFollow()) {
-                    giveUp(members, BYSTANDER);
+                    giveUp(members, GIVEN_UP);
                 }
             }
         }
     }
 
-    /** If several transactions' requests reach a draft, the last one steps back, and the draft is tried without it. */
+    /** If several batches reach a draft, as renewals do, the last one steps back, and the draft is tried without it. */
     private void giveUpCauseOf(ViewDef draft, SqlError reason) {
         Set<Long> reached = new HashSet<>(Set.of(draft.relation()));
         if (requestFor(draft).isEmpty()) {
             for (ViewDef each : List.copyOf(drafts()).reversed()) {
                 if (reached.contains(each.relation())) {
-                    inputsOf(each).forEach(reached::add);
+                    each.scannedRelations().forEach(reached::add);
                 }
             }
         }
@@ -557,7 +496,7 @@ public final class Replacements {
                 .distinct()
                 .toList();
         if (!batches.isEmpty()) {
-            end(request -> request.batch == batches.getLast(), batches.size() == 1 ? reason : BYSTANDER);
+            end(request -> request.batch == batches.getLast(), batches.size() == 1 ? reason : GIVEN_UP);
         }
     }
 
@@ -619,24 +558,6 @@ public final class Replacements {
         end(request -> request.view.relation() == draft.relation(), null);
     }
 
-    /**
-     * Switches to these requests as if no others had been made, and leaves those pending. It is for a preview.
-     *
-     * @throws SqlException if they can't do without the others
-     */
-    void promoteOnly(Collection<ViewDef> own, long version) {
-        ViewNames pending = new ViewNames(pendingOf(own));
-        for (ViewDef draft : Drafts.derive(named, pending, drafts, version).all()) {
-            named.put(draft);
-            if (drafts.withId(draft.id()) != null) {
-                drafts.remove(draft.relation());
-            }
-        }
-        end(request -> pending.withId(request.view.id()) != null, null);
-        // No catalog has this version, so these drafts get ids of their own.
-        drafts = Drafts.derive(named, new ViewNames(requested()), drafts, -version);
-    }
-
     /** Lets go of all that belongs to a view that has been dropped. */
     void dropped(ViewDef view) {
         overtake(view, "dropped");
@@ -675,7 +596,7 @@ public final class Replacements {
                         .anyMatch(request ->
                                 draftOf(request.view).filter(this::isClosing).isPresent());
         if (disturbed) {
-            throw BEING_REPLACED.toException();
+            throw ViewLocks.refusal();
         }
         if (!frozen.isEmpty()) {
             switches().stream()

@@ -30,12 +30,7 @@ final class SinkRules {
         ViewDef view = next.viewOfRelation(sink.relation())
                 .orElseThrow(() -> CatalogEdit.changedMeanwhile("the view of sink " + sink.name()));
         if (isWholeTransaction && !replaced.contains(view.relation()) && isGettingOtherColumns(view)) {
-            throw new SqlError(
-                            SqlState.SERIALIZATION_FAILURE,
-                            "could not serialize access because materialized view " + view.name()
-                                    + " is being replaced with other columns",
-                            Replacements.AFTER_THE_SWITCH)
-                    .toException();
+            throw new PendingConflict("materialized view " + view.name() + " is being replaced with other columns");
         }
         put(sink);
     }

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -461,6 +462,11 @@ public record ViewDef(
     /** Whether one statement wrote both, so that one is the other planned again. */
     public boolean isWrittenAs(ViewDef other) {
         return sql.equals(other.sql) && Objects.equals(writtenAt, other.writtenAt);
+    }
+
+    /** The materialized views that its plan reads. */
+    Stream<Long> scannedRelations() {
+        return plan.find(Plan.ViewScan.class).stream().map(Plan.ViewScan::relation);
     }
 
     ViewDef withSwitch(@Nullable Switch point) {

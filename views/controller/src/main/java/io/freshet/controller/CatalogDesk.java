@@ -4,6 +4,7 @@ import io.freshet.catalog.Catalog;
 import io.freshet.catalog.CatalogChange;
 import io.freshet.catalog.CatalogDelta;
 import io.freshet.catalog.Restoration;
+import io.freshet.catalog.ViewLocks;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.consensus.write.Stamp;
 import io.freshet.controller.ControllerState.Command;
@@ -96,6 +97,7 @@ final class CatalogDesk {
             return new Command.CommitCatalog(null, CatalogReceipts.Request.of(writer, change, before), null, null);
         }
         try {
+            ViewLocks.require(before, change.changes());
             Catalog after = Boolean.TRUE.equals(change.restored())
                     ? Restoration.apply(before, change.changes())
                     : before.apply(change.changes());

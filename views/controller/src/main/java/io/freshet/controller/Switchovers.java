@@ -218,7 +218,7 @@ final class Switchovers {
         }
     }
 
-    /** The second change finds nothing to do, unless other requests can't do without the prepared ones. */
+    /** The second change finds nothing to do, unless a renewal can't do without the prepared ones. */
     private void giveUpPrepared(long request) {
         change(new CatalogChange.WithdrawViews(request, NEVER_COMMITTED));
         change(new CatalogChange.AbandonDrafts(request, NEVER_COMMITTED));

@@ -9,9 +9,9 @@ import io.freshet.catalog.KeptViews;
 import io.freshet.catalog.ObjectKind;
 import io.freshet.catalog.Premise;
 import io.freshet.catalog.QualifiedName;
-import io.freshet.catalog.Replacements;
 import io.freshet.catalog.Trades;
 import io.freshet.catalog.ViewDef;
+import io.freshet.catalog.ViewLocks;
 import io.freshet.catalog.Wording;
 import io.freshet.core.Check;
 import io.freshet.core.SqlError;
@@ -257,7 +257,7 @@ final class DefinitionBinder {
                 .draftOf(planned)
                 .filter(draft -> !draft.sql().equals(planned.sql()))
                 .isPresent()) {
-            throw Replacements.beingReplaced(planned);
+            throw ViewLocks.refusal();
         }
         context.premises.add(new Premise.HasDefinition(
                 catalog.beforeSwitch(catalog.viewOfRelation(planned.relation()).orElseThrow())));

@@ -8,9 +8,8 @@ import io.freshet.catalog.InlinedQuery;
 import io.freshet.catalog.ObjectKind;
 import io.freshet.catalog.Premise;
 import io.freshet.catalog.QualifiedName;
-import io.freshet.catalog.Replacements;
 import io.freshet.catalog.ViewDef;
-import io.freshet.core.SqlError;
+import io.freshet.catalog.ViewLocks;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
@@ -281,12 +280,7 @@ final class InlinedBinder {
             if (OutdatedViews.holdsReplacedQueries(coming, editions)
                     && OutdatedViews.inlines(coming, used.id(), changed)
                     && users.stream().noneMatch(user -> user.relation() == coming.relation())) {
-                throw new SqlError(
-                                SqlState.SERIALIZATION_FAILURE,
-                                "could not serialize access because a new definition of materialized view "
-                                        + coming.name() + " uses " + used.name(),
-                                Replacements.AFTER_THE_SWITCH)
-                        .toException();
+                throw ViewLocks.refusal();
             }
         }
         return Lists.map(users, definitions::replanning);

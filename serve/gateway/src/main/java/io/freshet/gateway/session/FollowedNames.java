@@ -20,7 +20,7 @@ import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.statement.Planned;
-import io.freshet.gateway.transaction.ClosingSwitches;
+import io.freshet.gateway.transaction.LockWaits;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.TableDef;
 import io.freshet.sql.bound.Bound;
@@ -50,7 +50,7 @@ final class FollowedNames {
 
     /** Plans a statement. If a name is missing, this fails only once the catalog is that of {@code freshet.min_frontier}. */
     CompletableFuture<Planned> plan(Job job, CachedStatement statement) {
-        Supplier<CompletableFuture<Planned>> planning = () -> ClosingSwitches.outlast(
+        Supplier<CompletableFuture<Planned>> planning = () -> LockWaits.outlast(
                 session.cluster,
                 job,
                 () -> session.server

@@ -130,6 +130,18 @@ final class StatementRunner {
 
     private CompletableFuture<Result> run(Job job, Invocation invocation, Planned planned) {
         checkShape(invocation, planned);
+        if (!(planned.prepared().statement() instanceof Bound.Define define)) {
+            return runInTurn(job, invocation, planned);
+        }
+        // What it has waited for may have changed what it reads.
+        return session.transactions
+                .current()
+                .awaitTurnOf(job, define.changes())
+                .thenCompose(
+                        hasWaited -> hasWaited ? planAndRun(job, invocation) : runInTurn(job, invocation, planned));
+    }
+
+    private CompletableFuture<Result> runInTurn(Job job, Invocation invocation, Planned planned) {
         if (planned.prepared().statement() instanceof Bound.Define define && define.isPreliminary()) {
             return session.transactions.settle(job).thenCompose(_ -> {
                 var _ = writes.define(define);
@@ -203,12 +215,11 @@ final class StatementRunner {
             case Bound.Define define ->
                 new ZoneNotice(session, job, text)
                         .giveFor(define)
-                        .thenCompose(_ -> session.transactions.current().awaitTurnOf(job, define.changes()))
                         .thenCompose(_ -> names.checkTables(job, define, planned.catalog()))
                         .thenCompose(checked -> new SourceChanges(session).declare(job, checked, planned.catalog()))
                         .thenCompose(checked -> session.transactions
                                 .current()
-                                .prepareToDefine(job, checked.guarded())
+                                .awaitTurnOf(job, checked.changes())
                                 .thenApply(_ -> writes.define(checked)));
             case Bound.ManageSource manage -> new SourceChanges(session).run(job, manage, planned.catalog());
             case Bound.ManageSink manage -> new SinkChanges(session).run(job, manage, planned.catalog());

@@ -2,7 +2,6 @@ package io.freshet.gateway.system;
 
 import io.freshet.catalog.Catalog;
 import io.freshet.catalog.CatalogObject;
-import io.freshet.catalog.Replacements;
 import io.freshet.core.SqlException;
 import io.freshet.gateway.activity.Activity;
 import io.freshet.gateway.activity.SessionDirectory;
@@ -72,15 +71,7 @@ public record Caller(
     }
 
     Catalog listedCatalog() {
-        requireOwnDefinitions();
         return session == null ? catalog() : transaction.get().listedCatalog().withCommittedViews();
-    }
-
-    /** Fails with 40001 if a listing would show another transaction's pending definitions. */
-    void requireOwnDefinitions() {
-        if (session != null && transaction.get().catalog().borrows()) {
-            throw Replacements.ENTANGLED.toException();
-        }
     }
 
     Catalog catalog() {

@@ -73,7 +73,6 @@ final class FreshetSchema {
     }
 
     private static CompletableFuture<List<ViewState>> views(Caller caller, Job job) {
-        caller.requireOwnDefinitions();
         Catalog catalog = caller.catalog();
         return ViewState.fetch(
                         caller.cluster(),
@@ -90,7 +89,6 @@ final class FreshetSchema {
     private static CompletableFuture<List<Map.Entry<Integer, String>>> definitions(Caller caller, Job job) {
         Catalog catalog = caller.catalog();
         caller.user().checkSuperuser(catalog, "export the definitions");
-        caller.requireOwnDefinitions();
         return job.offload(() -> Export.of(catalog, SystemCatalog.OBJECTS).whole())
                 .thenApply(all -> IntStream.range(0, all.size())
                         .mapToObj(i -> Map.entry(i + 1, all.get(i)))

@@ -2,15 +2,15 @@ package io.freshet.gateway.transaction;
 
 import io.freshet.catalog.Catalog;
 import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.PendingConflict;
 import io.freshet.catalog.Premise;
-import io.freshet.catalog.Replacements;
 import io.freshet.catalog.Twins;
 import io.freshet.catalog.ViewDef;
+import io.freshet.catalog.ViewLocks;
 import io.freshet.consensus.client.LeaderWriter;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.controller.client.CatalogWriter;
 import io.freshet.core.ClusterVersion;
-import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
@@ -20,6 +20,7 @@ import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.statement.Statements;
 import io.freshet.plan.TableDef;
 import io.freshet.source.Operation;
+import io.freshet.sql.rel.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -63,9 +64,6 @@ public final class Definitions {
     /** The same, with the views that the transaction replaces as they will be. */
     private Catalog visible;
 
-    /** Whether a statement has been bound while {@link #visible} had other transactions' pending definitions. */
-    private boolean hasBorrowed;
-
     Definitions(Cluster cluster) {
         this.cluster = cluster;
 
@@ -92,6 +90,7 @@ public final class Definitions {
     }
 
     private Catalog layOver(Catalog latest) {
+        ViewLocks.require(latest, changes);
         try {
             return latest.apply(tentatively(changes));
         } catch (SqlException conflict) {
@@ -125,7 +124,7 @@ public final class Definitions {
 
     /** Adds a statement's changes, and returns what its client should be told of them. */
     List<String> add(List<CatalogChange> bound) {
-        hasBorrowed |= visible.borrows();
+        requireLocksFor(bound);
         Catalog before = visible;
         List<CatalogChange> statement = withFollowersOf(overlaid, bound);
         List<CatalogChange> more = statement.stream()
@@ -150,13 +149,13 @@ public final class Definitions {
                 return List.of();
             }
         }
-        SqlError refusal = refusalByOldDefinitions(more);
+        SqlException refusal = refusalByOldDefinitions(more);
         boolean isDependedOn = refusal != null && refusal.state() == SqlState.DEPENDENT_OBJECTS_STILL_EXIST;
         if (more.getFirst() instanceof CatalogChange.CreateView(ViewDef view)
                 && refusal != null
                 && (isDependedOn
                         || refusal.state() == SqlState.FEATURE_NOT_SUPPORTED
-                        || Replacements.AFTER_THE_SWITCH.equals(refusal.detail()))) {
+                        || refusal instanceof PendingConflict)) {
             // It uses a column, a type or a whole row that only a new definition has.
             apply(Stream.concat(
                             replaced.creatingAtSwitch(view).stream(),
@@ -166,7 +165,7 @@ public final class Definitions {
         }
         List<CatalogChange> remaking = isDependedOn ? replaced.remaking(overlaid) : List.of();
         if (!remaking.isEmpty()) {
-            remake(remaking);
+            apply(remaking);
         }
         apply(Stream.concat(statement.stream().filter(Premise.KnowsDependents.class::isInstance), more.stream())
                 .toList());
@@ -178,18 +177,14 @@ public final class Definitions {
                 .toList();
     }
 
-    /** Another transaction's request may read the views that are dropped. */
-    private void remake(List<CatalogChange> remaking) {
-        boolean isShared = replaced.isSharedIn(overlaid);
-        try {
-            apply(remaking);
-        } catch (SqlException e) {
-            throw isShared ? Replacements.ENTANGLED.toException() : e;
+    private void requireLocksFor(List<CatalogChange> more) {
+        if (!base.replacements().drafts().isEmpty()) {
+            ViewLocks.require(base, Lists.concat(changes, more));
         }
     }
 
     /** The changes suit the replaced views' new definitions, but may drop what the old ones read, or read what they lack. */
-    private @Nullable SqlError refusalByOldDefinitions(List<CatalogChange> more) {
+    private @Nullable SqlException refusalByOldDefinitions(List<CatalogChange> more) {
         if (replaced.isEmpty() || more.stream().anyMatch(CatalogChange.ReplaceView.class::isInstance)) {
             return null;
         }
@@ -197,7 +192,7 @@ public final class Definitions {
             var _ = overlaid.apply(tentatively(more));
             return null;
         } catch (SqlException e) {
-            return e.error();
+            return e;
         }
     }
 
@@ -264,28 +259,17 @@ public final class Definitions {
                 .anyMatch(change -> change instanceof CatalogChange.CreateTable(TableDef table) && table.id() == id);
     }
 
-    /**
-     * Whether the stores have this definition of a view that is about to be read.
-     *
-     * @throws SqlException if it may be made of another transaction's pending definitions
-     */
+    /** Whether the stores have this definition of a view. */
     boolean isCommitted(ViewDef view) {
-        boolean isCommitted = base.viewOfRelation(view.relation())
+        return base.viewOfRelation(view.relation())
                 .filter(named -> named.id() == view.id())
                 .isPresent();
-        if (!isCommitted && visible.borrows()) {
-            throw Replacements.ENTANGLED.toException();
-        }
-        return isCommitted;
     }
 
     /** Does all that must come before the commits, and can still be taken back. */
     CompletableFuture<Done> prepare(Job job, SourceWork sources, JointWrites written) {
         if (visible.tables().stream().anyMatch(TableDef::awaitsKey)) {
             throw TableDef.withoutKey();
-        }
-        if (hasBorrowed) {
-            throw Replacements.ENTANGLED.toException();
         }
         boolean isJoint = !written.tables().isEmpty();
         return sources.settle(job)
@@ -300,38 +284,52 @@ public final class Definitions {
                 .thenCompose(_ -> fence(job, sources, written));
     }
 
-    /** Gives {@link #catalog} once no other transaction's switch is in the way. */
+    /** Gives {@link #catalog} once no other transaction's replacement is in the way. */
     CompletableFuture<Catalog> awaitTurn(Job job) {
-        return ClosingSwitches.outlast(cluster, job, () -> CompletableFuture.completedFuture(catalog()));
+        return LockWaits.outlast(cluster, job, () -> CompletableFuture.completedFuture(catalog()));
     }
 
-    /** The same, between binding a statement and adding it. */
-    CompletableFuture<Catalog> awaitTurnToAdd(Job job) {
-        hasBorrowed |= visible.borrows();
-        return awaitTurn(job);
-    }
-
-    /** Waits until no other transaction's switch is in the way of these changes. Any other refusal is left to {@link #add}. */
-    CompletableFuture<Done> awaitTurnOf(Job job, List<CatalogChange> more) {
-        return ClosingSwitches.outlast(cluster, job, () -> {
+    /** Waits until none is in the way of these changes either, and says whether one was. Any other refusal is left to {@link #add}. */
+    CompletableFuture<Boolean> awaitTurnOf(Job job, List<CatalogChange> more) {
+        int[] tries = {0};
+        return LockWaits.outlast(cluster, job, () -> {
+            tries[0]++;
             var _ = catalog();
-            try {
-                var _ = overlaid.apply(tentatively(more));
-            } catch (SqlException e) {
-                if (e.error().equals(Replacements.BEING_REPLACED)) {
-                    throw e;
-                }
-            }
-            return Futures.done();
+            requireLocksFor(more);
+            requireNoneClosingFor(more);
+            return CompletableFuture.completedFuture(tries[0] > 1);
         });
     }
 
+    private void requireNoneClosingFor(List<CatalogChange> more) {
+        if (base.replacements().drafts().isEmpty()
+                || more.stream().noneMatch(CatalogChange.ReplaceView.class::isInstance)) {
+            return;
+        }
+        try {
+            var _ = overlaid.apply(tentatively(more));
+        } catch (SqlException e) {
+            if (ViewLocks.isRefusal(e.error())) {
+                throw e;
+            }
+        }
+    }
+
+    /** It gives up its own locks before it waits for others, or two transactions could wait for each other. */
     private CompletableFuture<Done> fillAhead(Job job) {
-        return Futures.repeat(() -> prepared.awaitOtherFollowers(job, replaced.requests())
-                .thenCompose(_ -> awaitTurn(job))
-                .thenCompose(after -> prepared.fill(job, replaced.requests(), after))
-                .thenCompose(_ -> awaitTurn(job))
-                .thenApply(_ -> prepared.wereOutrun()));
+        return LockWaits.outlast(
+                cluster,
+                job,
+                () -> prepared.fill(job, replaced.requests(), catalog())
+                        .thenApply(done -> {
+                            var _ = catalog();
+                            return done;
+                        })
+                        .whenComplete((_, failure) -> {
+                            if (failure != null) {
+                                prepared.withdraw();
+                            }
+                        }));
     }
 
     /** Workers don't wait at a fence, so a new definition could show a transaction's new tables without its staged rows. */
@@ -407,7 +405,7 @@ public final class Definitions {
     }
 
     CompletableFuture<Done> commit(Job job, @Nullable TransactionId id) {
-        return ClosingSwitches.outlast(cluster, job, () -> {
+        return LockWaits.outlast(cluster, job, () -> {
                     if (!replaced.isEmpty()) {
                         // Its followers may have other plans by now.
                         var _ = catalog();

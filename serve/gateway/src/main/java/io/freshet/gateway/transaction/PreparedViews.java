@@ -4,6 +4,7 @@ import io.freshet.catalog.Catalog;
 import io.freshet.catalog.CatalogChange;
 import io.freshet.catalog.Replacements;
 import io.freshet.catalog.ViewDef;
+import io.freshet.catalog.ViewLocks;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -17,11 +18,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Has new definitions filled before their transaction commits, if that does more than replace views. The commit switches to them
@@ -32,38 +30,15 @@ final class PreparedViews {
 
     private final Cluster cluster;
     private List<ViewDef> requests = List.of();
-    /** Whether they only follow a plain view or function, so that another transaction may plan the same views again too. */
-    private boolean onlyFollow;
-
-    private boolean wereKeptOut;
 
     PreparedViews(Cluster cluster) {
         this.cluster = cluster;
     }
 
-    /** Lets a transaction go first that is filling other plans of these followers. Each would otherwise overtake the other. */
-    CompletableFuture<Done> awaitOtherFollowers(Job job, Collection<ViewDef> definitions) {
-        onlyFollow = definitions.stream().allMatch(this::follows);
-        Set<Long> relations = definitions.stream().map(ViewDef::relation).collect(Collectors.toSet());
-        return Futures.repeat(() -> onlyFollow
-                        && Stream.of(Replacements.Stage.PREPARING, Replacements.Stage.PREPARED)
-                                .flatMap(stage -> cluster.catalog().replacements().requestedAt(stage).stream())
-                                .anyMatch(other -> relations.contains(other.relation()) && follows(other))
-                ? Futures.againAfter(job.sleep(POLL_PERIOD))
-                : Futures.stop());
-    }
-
-    private boolean follows(ViewDef request) {
-        return cluster.catalog()
-                .viewOfRelation(request.relation())
-                .filter(present -> present.isWrittenAs(request)
-                        && !request.words()
-                                .editions()
-                                .containsAll(present.words().editions()))
-                .isPresent();
-    }
-
-    /** Waits until those of the definitions are current that need nothing else of their transaction, which leaves the catalog {@code after}. */
+    /**
+     * Waits until those of the definitions are current that need nothing else of their transaction, which leaves the catalog {@code after}.
+     * It fails with {@link ViewLocks#refusal} if they are to be prepared again later.
+     */
     CompletableFuture<Done> fill(Job job, Collection<ViewDef> definitions, Catalog after) {
         forget();
         Catalog committed = cluster.catalog();
@@ -74,18 +49,16 @@ final class PreparedViews {
         List<CatalogChange> changes =
                 possible.stream().map(CatalogChange.ReplaceView::new).collect(Collectors.toCollection(ArrayList::new));
         changes.add(new CatalogChange.PrepareViews());
+        ViewLocks.require(committed, changes);
         if (possible.isEmpty() || !isOfUse(committed, changes, after)) {
             return Futures.done();
         }
         requests = possible;
-        return ClosingSwitches.outlast(cluster, job, () -> {
-                    // After another's switch, followers have to be planned again.
-                    wereKeptOut = onlyFollow && cluster.catalog().version() != committed.version();
-                    return wereKeptOut
-                            ? CompletableFuture.completedFuture(committed)
-                            : Definitions.changeCatalog(cluster, job, changes, null);
-                })
+        return Definitions.changeCatalog(cluster, job, changes, null)
                 .exceptionally(failure -> {
+                    if (LockWaits.isRefusal(failure)) {
+                        forget();
+                    }
                     job.checkpoint();
                     throw Futures.hasState(failure, SqlState.STATEMENT_COMPLETION_UNKNOWN)
                             ? new SqlException(
@@ -95,25 +68,6 @@ final class PreparedViews {
                 })
                 .thenCompose(_ -> Futures.repeat(
                         () -> areCurrent() ? Futures.stop() : Futures.againAfter(job.sleep(POLL_PERIOD))));
-    }
-
-    /** Whether they have been given up, since another transaction committed first in their switch. */
-    boolean wereOutrun() {
-        return !requests.isEmpty()
-                && (wereKeptOut || mayPrepareAgain(failure(cluster.catalog().replacements())));
-    }
-
-    private boolean mayPrepareAgain(@Nullable SqlError error) {
-        return error != null
-                && (error.equals(Replacements.OUTRUN)
-                        || (onlyFollow && Replacements.AFTER_THE_SWITCH.equals(error.detail())));
-    }
-
-    private @Nullable SqlError failure(Replacements replacements) {
-        return replacements
-                .ending(requests.getFirst().id())
-                .map(Replacements.Ending::error)
-                .orElse(null);
     }
 
     /** The commit has taken the drafts over. */
@@ -127,10 +81,10 @@ final class PreparedViews {
             long id = requests.getFirst().id();
             requests = List.of();
             var _ = cluster.controller()
-                    .changeCatalog(List.of(new CatalogChange.WithdrawViews(id, Replacements.BYSTANDER)))
-                    // Other requests may be unable to do without these.
+                    .changeCatalog(List.of(new CatalogChange.WithdrawViews(id, Replacements.GIVEN_UP)))
+                    // A renewal may be unable to do without these.
                     .exceptionallyCompose(_ -> cluster.controller()
-                            .changeCatalog(List.of(new CatalogChange.AbandonDrafts(id, Replacements.BYSTANDER))));
+                            .changeCatalog(List.of(new CatalogChange.AbandonDrafts(id, Replacements.GIVEN_UP))));
         }
     }
 
@@ -163,24 +117,15 @@ final class PreparedViews {
         }
     }
 
-    /** A conflict is tried again, which would overtake the request that has overtaken these, and so on for ever. So it waits for that. */
-    private boolean hasRival(Replacements replacements) {
-        return replacements.requested().stream()
-                .anyMatch(other -> requests.stream().anyMatch(own -> own.relation() == other.relation()));
-    }
-
     /** They are tied, so one stands for all. */
     private boolean areCurrent() {
         Replacements replacements = cluster.catalog().replacements();
         long id = requests.getFirst().id();
-        SqlError error = failure(replacements);
-        if (error != null && !error.equals(Replacements.OUTRUN)) {
-            if (error.state() == SqlState.SERIALIZATION_FAILURE && hasRival(replacements)) {
-                return false;
-            }
-            if (!mayPrepareAgain(error)) {
-                throw error.toException();
-            }
+        SqlError error = replacements.ending(id).map(Replacements.Ending::error).orElse(null);
+        if (error != null) {
+            forget();
+            // Whether the transaction itself conflicts is for its premises to say.
+            throw error.state() == SqlState.SERIALIZATION_FAILURE ? ViewLocks.refusal() : error.toException();
         }
         return replacements.requestedAt(Replacements.Stage.PREPARING).stream().noneMatch(view -> view.id() == id);
     }

@@ -69,11 +69,6 @@ final class ReplacedViews {
         requests.remove(relation);
     }
 
-    /** Whether other transactions' requests would switch with these. */
-    boolean isSharedIn(Catalog catalog) {
-        return catalog.replacements().isShared(requests.values());
-    }
-
     Catalog preview(Catalog catalog) {
         return requests.isEmpty() ? catalog : catalog.preview(requests.values());
     }
@@ -143,7 +138,7 @@ final class ReplacedViews {
     private CompletableFuture<Done> abandon(SqlError reason) {
         cancellation = reason;
         List<CatalogChange> own = requests.values().stream()
-                .<CatalogChange>map(request -> new CatalogChange.AbandonDrafts(request.id(), Replacements.BYSTANDER))
+                .<CatalogChange>map(request -> new CatalogChange.AbandonDrafts(request.id(), Replacements.GIVEN_UP))
                 .toList();
         // The statement's own job has been cancelled already.
         Job job = new Job(cluster.env());

@@ -218,7 +218,7 @@ public final class Transaction implements ReadScope {
         return definitions == null ? catalog() : definitions.lastCatalog();
     }
 
-    /** Gives {@link #catalog} for its commit, which waits rather than conflict with a switch that is closing. */
+    /** Gives {@link #catalog} for its commit, which waits rather than conflict with a pending replacement. */
     CompletableFuture<Catalog> awaitCatalog(Job job) {
         return definitions == null ? CompletableFuture.completedFuture(catalog()) : definitions.awaitTurn(job);
     }
@@ -286,19 +286,15 @@ public final class Transaction implements ReadScope {
         return sources;
     }
 
-    /** A plain view or function waits for a switch of its users, as for a lock. */
-    public CompletableFuture<Done> awaitTurnOf(Job job, List<CatalogChange> changes) {
-        if (readOnly
-                || changes.stream().noneMatch(CatalogChange.DefineInlined.class::isInstance)
-                || changes.stream().noneMatch(CatalogChange.ReplaceView.class::isInstance)) {
-            return Futures.done();
-        }
-        return (definitions == null ? new Definitions(cluster) : definitions).awaitTurnOf(job, changes);
-    }
-
-    /** Brings {@link #lastCatalog} up to date for these changes, once no other transaction's switch is in the way. */
-    public CompletableFuture<?> prepareToDefine(Job job, List<CatalogChange> changes) {
-        return definitions == null || changes.isEmpty() ? Futures.done() : definitions.awaitTurnToAdd(job);
+    /**
+     * Brings {@link #lastCatalog} up to date for these changes, once no other transaction's replacement is in their way.
+     *
+     * @return whether one was
+     */
+    public CompletableFuture<Boolean> awaitTurnOf(Job job, List<CatalogChange> changes) {
+        return readOnly || changes.isEmpty()
+                ? CompletableFuture.completedFuture(false)
+                : (definitions == null ? new Definitions(cluster) : definitions).awaitTurnOf(job, changes);
     }
 
     /** Adds a statement's changes to {@link #lastCatalog}, and returns notices about them. */

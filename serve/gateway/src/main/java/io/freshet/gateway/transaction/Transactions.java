@@ -1,6 +1,6 @@
 package io.freshet.gateway.transaction;
 
-import io.freshet.catalog.Replacements;
+import io.freshet.catalog.PendingConflict;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -222,29 +222,34 @@ public final class Transactions {
         return Futures.repeat(() -> Futures.attempt(statement)
                         .thenCompose(result -> commit(job).thenApply(_ -> !outcome.complete(result)))
                         .exceptionallyCompose(failure -> {
-                            if (!Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE) || awaitsAFill(failure)) {
+                            if (!Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE) || awaitsNothing(failure)) {
                                 return CompletableFuture.failedFuture(failure);
                             }
                             String absent = current == null ? null : current.absent;
+                            boolean waits = absent != null || awaitsAFill(failure);
                             absences.note(absent);
                             restart.run();
-                            // Going first can't bring a source back, and would hold up other writers meanwhile.
-                            expectRerun(absent == null ? reruns + 1 : reruns);
+                            // Going first can't bring a source back or end a fill, and would hold up other writers
+                            // meanwhile.
+                            expectRerun(waits ? reruns : reruns + 1);
                             current().startStatement(true);
                             return Futures.againAfter(job.sleep(
-                                    absent == null
-                                            ? Duration.ofMillis(
-                                                    cluster.env().random().nextInt(5))
-                                            : Snapshot.RETRY_DELAY));
+                                    waits
+                                            ? Snapshot.RETRY_DELAY
+                                            : Duration.ofMillis(
+                                                    cluster.env().random().nextInt(5))));
                         }))
                 .thenCompose(_ -> outcome);
     }
 
-    /** A fill may take hours, which is too long to keep trying. */
     private boolean awaitsAFill(Throwable conflict) {
-        return reruns >= POLITE_TRIES
-                && Replacements.AFTER_THE_SWITCH.equals(
-                        Futures.toError(conflict).detail());
+        return Futures.cause(conflict) instanceof PendingConflict
+                && !cluster.catalog().replacements().drafts().isEmpty();
+    }
+
+    /** Whether a statement keeps conflicting with a replacement that can only be its own. */
+    private boolean awaitsNothing(Throwable conflict) {
+        return reruns >= POLITE_TRIES && Futures.cause(conflict) instanceof PendingConflict && !awaitsAFill(conflict);
     }
 
     /** The source that a moment of the open transaction has lacked, if that may write. */
@@ -314,7 +319,7 @@ public final class Transactions {
 
     public CompletableFuture<Done> rollBackTo(Job job, String savepoint) {
         Runnable undo = savepoints("ROLLBACK TO SAVEPOINT").backTo(savepoint);
-        return ClosingSwitches.outlast(cluster, job, () -> {
+        return LockWaits.outlast(cluster, job, () -> {
             restore(undo);
             return Futures.done();
         });
@@ -324,7 +329,7 @@ public final class Transactions {
         try {
             undo.run();
         } catch (RuntimeException e) {
-            if (!ClosingSwitches.isRefusal(e)) {
+            if (!LockWaits.isRefusal(e)) {
                 // What is half restored must never commit, as it could after a rollback to another savepoint.
                 loseWork();
             }

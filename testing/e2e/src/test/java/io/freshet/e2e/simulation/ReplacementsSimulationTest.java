@@ -33,6 +33,8 @@ class ReplacementsSimulationTest {
             + " CREATE MATERIALIZED VIEW taxes AS SELECT sum(tax) FROM items";
     private static final String WIDEN_ITEMS = REPLACE + "items AS SELECT amount, code, 1 AS tax FROM a.item";
     private static final String FEED = REPLACE + "feed AS SELECT to_jsonb(i) ->> 'tax' AS tax FROM items i";
+    private static final String TRIPLE_AT_ONCE =
+            "ALTER TABLE a.item ADD n int DEFAULT 3; " + DOUBLE_ITEMS.replace("2", "n");
     private static final String SCHEMAS = "SELECT count(*) FROM pg_namespace WHERE nspname = 'm'";
     private static final String UNDONE_DDL = "SAVEPOINT s; CREATE MATERIALIZED VIEW junk AS SELECT 1";
 
@@ -189,11 +191,11 @@ class ReplacementsSimulationTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aTimeoutGivesUpOnlyItsOwnReplacements(boolean isDependentHasty) {
+        succeed(two, "SET statement_timeout = 2000");
+        succeed(two, "BEGIN; " + REPLACE + "other AS SELECT 1; " + (isDependentHasty ? NEGATE_TOTAL : DOUBLE_ITEMS));
         holdFills();
         List<SqlClient.Answer> patient =
                 send(one, "BEGIN; " + (isDependentHasty ? DOUBLE_ITEMS : NEGATE_TOTAL) + "; COMMIT");
-        succeed(two, "SET statement_timeout = 2000");
-        succeed(two, "BEGIN; " + REPLACE + "other AS SELECT 1; " + (isDependentHasty ? NEGATE_TOTAL : DOUBLE_ITEMS));
         assertThat(two.run("COMMIT").state()).isEqualTo("57014");
         sim.network().heal();
 
@@ -203,22 +205,17 @@ class ReplacementsSimulationTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, 2BP01", "true, 40001"})
-    void aReplacementThatNeedsACancelledOneConflicts(boolean isInBlock, String state) {
-        succeed(two, "SET statement_timeout = 3000");
-        holdFills();
-        List<SqlClient.Answer> hasty = send(two, REPLACE + "total AS SELECT sum(code) FROM items");
-        String narrow = REPLACE + "items AS SELECT code FROM a.item";
-        if (isInBlock) {
-            succeed(one, "BEGIN; " + narrow);
-        }
-        List<SqlClient.Answer> patient = send(one, isInBlock ? "COMMIT" : narrow);
+    @ValueSource(strings = {"", "BEGIN; "})
+    void aReplacementThatNeedsACancelledOneIsRefused(String begin) {
+        List<SqlClient.Answer> hasty = sendInVain(REPLACE + "total AS SELECT sum(code) FROM items");
+        List<SqlClient.Answer> patient = send(one, begin + REPLACE + "items AS SELECT code FROM a.item");
+        assertThat(patient).isEmpty();
 
         assertThat(await(hasty).state()).isEqualTo("57014");
-        assertThat(await(patient).state()).isEqualTo(state);
+        assertThat(await(patient).state()).isEqualTo("2BP01");
         sim.network().heal();
         sim.runFor(ofSeconds(3));
-        assertThat(succeed(one, "TABLE total")).isEqualTo("100");
+        assertThat(succeed(one, "ROLLBACK; TABLE total")).isEqualTo("100");
     }
 
     @Test
@@ -263,8 +260,8 @@ class ReplacementsSimulationTest {
     @CsvSource({"items, -100", "total, 200"})
     void aDefinitionThatPassesALimitFailsAlone(String view, String expected) {
         holdFills();
-        List<SqlClient.Answer> items = send(one, DOUBLE_ITEMS);
-        List<SqlClient.Answer> total = send(two, NEGATE_TOTAL);
+        List<SqlClient.Answer> first = send(one, view.equals("items") ? DOUBLE_ITEMS : NEGATE_TOTAL);
+        List<SqlClient.Answer> second = send(two, view.equals("items") ? NEGATE_TOTAL : DOUBLE_ITEMS);
         ViewDef draft = catalog()
                 .replacements()
                 .draftOf(catalog().view(view).orElseThrow())
@@ -275,9 +272,9 @@ class ReplacementsSimulationTest {
                 .controller()
                 .changeCatalog(List.of(new CatalogChange.AbandonDrafts(
                         draft.id(), new SqlError(SqlState.PROGRAM_LIMIT_EXCEEDED, "too big"))));
-        assertThat(await(view.equals("items") ? items : total).state()).isEqualTo("54000");
+        assertThat(await(first).state()).isEqualTo("54000");
         sim.network().heal();
-        assertThat(await(view.equals("items") ? total : items).state()).isNull();
+        assertThat(await(second).state()).isNull();
         assertThat(succeed(one, "TABLE total")).isEqualTo(expected);
     }
 
@@ -361,12 +358,18 @@ class ReplacementsSimulationTest {
     }
 
     @Test
-    void aMigrationConflictsWithAPendingReplacementThatWouldReadIt() {
-        succeed(one, "CREATE TABLE a.new (amount int PRIMARY KEY, code int)");
-        var _ = sendInVain(REPLACE + "other AS SELECT code FROM items");
+    void aMigrationWaitsForAPendingReplacementThatWouldReadIt() {
+        succeed(one, "CREATE TABLE a.new (amount int PRIMARY KEY, code int); INSERT INTO a.new VALUES (5, 6)");
         succeed(one, "BEGIN; " + REPLACE + "items AS TABLE a.new");
+        holdFills();
+        List<SqlClient.Answer> pending = send(two, REPLACE + "other AS SELECT code FROM items");
+        List<SqlClient.Answer> migration = send(one, "DROP TABLE a.item; COMMIT");
+        assertThat(migration).isEmpty();
+        sim.network().heal();
 
-        assertThat(one.run("DROP TABLE a.item").state()).isEqualTo("40001");
+        assertThat(await(pending).state()).isNull();
+        assertThat(await(migration).state()).isNull();
+        assertThat(succeed(two, "TABLE other")).isEqualTo("6");
     }
 
     @ParameterizedTest
@@ -379,18 +382,22 @@ class ReplacementsSimulationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "TABLE total",
-                "TABLE pg_matviews",
-                "SELECT pg_get_viewdef('total')",
-                "DROP MATERIALIZED VIEW items CASCADE; COMMIT"
-            })
-    void aTransactionThatNeedsAPendingReplacementCannotUseIt(String use) {
-        var _ = sendInVain(REPLACE + "total AS SELECT sum(code) FROM items");
-        succeed(one, "BEGIN; " + REPLACE + "items AS SELECT code FROM a.item");
+    @CsvSource(delimiter = '|', textBlock = """
+        TABLE total                                                          | 42
+        SELECT count(*) FROM pg_matviews WHERE definition LIKE '%sum(code)%' | 1
+        SELECT strpos(pg_get_viewdef('total'), 'sum(code)') > 0              | t
+        DROP MATERIALIZED VIEW items CASCADE; COMMIT; SELECT to_regclass('total') IS NULL | t
+        """)
+    void aTransactionThatNeedsAPendingReplacementUsesItOnlyOnceItHasSwitched(String use, String expected) {
+        holdFills();
+        List<SqlClient.Answer> pending = send(two, REPLACE + "total AS SELECT sum(code) FROM items");
+        List<SqlClient.Answer> needy = send(one, "BEGIN; " + REPLACE + "items AS SELECT code FROM a.item");
+        assertThat(needy).isEmpty();
+        sim.network().heal();
 
-        assertThat(one.run(use).state()).isEqualTo("40001");
+        assertThat(await(needy).state()).isNull();
+        assertThat(await(pending).state()).isNull();
+        assertThat(succeed(one, use)).isEqualTo(expected);
     }
 
     @ParameterizedTest
@@ -404,16 +411,51 @@ class ReplacementsSimulationTest {
         assertThat(succeed(two, "TABLE feed")).isEqualTo("1");
     }
 
-    @Test
-    void aReaderOfWholeRowsIsRefusedWhileItsInputGainsAColumn() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aReaderOfWholeRowsWaitsWhileItsInputGainsAColumn(boolean isNew) {
+        succeed(one, isNew ? "SELECT 1" : REPLACE + "feed AS SELECT '0' AS tax");
         holdFills();
         List<SqlClient.Answer> widening = send(two, WIDEN_ITEMS);
-        assertThat(one.run(FEED).state()).isEqualTo("40001");
+        List<SqlClient.Answer> reader = send(one, FEED);
+        assertThat(reader).isEmpty();
         sim.network().heal();
-        assertThat(await(widening).state()).isNull();
-        succeed(one, FEED);
 
+        assertThat(await(widening).state()).isNull();
+        assertThat(await(reader).state()).isNull();
         assertThat(succeed(one, "TABLE feed")).isEqualTo("1");
+    }
+
+    @Test
+    void aFunctionWaitsForThePendingReplacementOfItsUser() {
+        String times = "CREATE OR REPLACE FUNCTION times(n int) RETURNS int RETURN n * ";
+        succeed(one, times + "1; " + REPLACE + "other AS SELECT times(amount) FROM a.item");
+        holdFills();
+        List<SqlClient.Answer> view = send(two, REPLACE + "other AS SELECT times(code) FROM a.item");
+        List<SqlClient.Answer> function = send(one, times + "2");
+        assertThat(function).isEmpty();
+        sim.network().heal();
+
+        assertThat(await(view).state()).isNull();
+        assertThat(await(function).state()).isNull();
+        assertThat(succeed(two, "TABLE other")).isEqualTo("84");
+    }
+
+    @Test
+    void aViewOfTwoThatAreBeingReplacedApartWaitsForOne() {
+        holdFills();
+        List<SqlClient.Answer> items = send(one, DOUBLE_ITEMS);
+        List<SqlClient.Answer> other = send(two, REPLACE + "other AS SELECT code FROM a.item");
+        List<SqlClient.Answer> both = send(
+                SqlClient.patient(sim, gateways, "gateway-1"),
+                "CREATE MATERIALIZED VIEW joined AS SELECT amount FROM items, other");
+        assertThat(both).isEmpty();
+        assertThat(catalog().replacements().switches()).hasSize(2);
+        sim.network().heal();
+
+        assertThat(Stream.of(items, other, both).map(each -> await(each).state()))
+                .containsOnlyNulls();
+        assertThat(succeed(one, "TABLE joined")).isEqualTo("200");
     }
 
     @Test
@@ -474,23 +516,26 @@ class ReplacementsSimulationTest {
         succeed(two, "BEGIN; " + NEGATE_TOTAL + "; CREATE SCHEMA m");
         holdFills();
         List<SqlClient.Answer> preparing = send(two, "SET statement_timeout = 4000; COMMIT");
-        succeed(one, "ALTER TABLE a.item ADD n int DEFAULT 3; " + DOUBLE_ITEMS.replace("2", "n"));
+        List<SqlClient.Answer> hasty = send(one, TRIPLE_AT_ONCE);
         assertThat(preparing).isEmpty();
         assertThat(await(preparing).state()).isEqualTo("57014");
         sim.network().heal();
 
+        assertThat(await(hasty).state()).isNull();
         assertThat(succeed(one, "TABLE total")).isEqualTo("300");
         assertThat(succeed(one, SCHEMAS)).isEqualTo("0");
     }
 
     @Test
-    void aMigrationThatWasLeftOutCommitsAfterTheOther() {
+    void aMigrationThatWouldSwitchAtOnceWaitsForOneThatFills() {
         succeed(two, "BEGIN; " + NEGATE_TOTAL + "; CREATE SCHEMA m");
         holdFills();
         List<SqlClient.Answer> preparing = send(two, "COMMIT");
-        succeed(one, "ALTER TABLE a.item ADD n int DEFAULT 3; " + DOUBLE_ITEMS.replace("2", "n"));
+        List<SqlClient.Answer> hasty = send(one, TRIPLE_AT_ONCE);
+        assertThat(hasty).isEmpty();
         sim.network().heal();
 
+        assertThat(await(hasty).state()).isNull();
         assertThat(await(preparing).state()).isNull();
         assertThat(succeed(one, "TABLE total")).isEqualTo("-300");
         assertThat(succeed(one, SCHEMAS)).isEqualTo("1");

@@ -65,6 +65,16 @@ class SessionsSimulationTest {
     }
 
     @Test
+    void replacementsOfOneReportTakeTurns() {
+        ClusterSimulationTest.runAll(seeds().limit(Long.getLong("sessions.seeds", 16)), seed -> {
+            Scenario scenario = new Scenario(seed);
+            Replacers replacers = new Replacers(scenario.sim, new SqlGateways(scenario));
+            strike(scenario, "(controller|gateway|store|worker)-.*");
+            replacers.check();
+        });
+    }
+
+    @Test
     void serializableTransactionsHaveASerialOrderAndEveryWriterSeesItsSessionsCommits() {
         ClusterSimulationTest.runAll(seeds(), seed -> {
             Scenario scenario = new Scenario(seed);

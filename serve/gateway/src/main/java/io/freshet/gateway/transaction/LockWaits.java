@@ -1,6 +1,6 @@
 package io.freshet.gateway.transaction;
 
-import io.freshet.catalog.Replacements;
+import io.freshet.catalog.ViewLocks;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
@@ -10,11 +10,11 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Has a statement or a commit wait for another transaction's switch that is in its way. That can't be given up, and waits for no transaction. */
-public final class ClosingSwitches {
+/** Has a statement or a commit wait for the {@link ViewLocks} in its way, or for a switch that is closing. */
+public final class LockWaits {
     private static final Duration POLL_PERIOD = Duration.ofMillis(20);
 
-    private ClosingSwitches() {}
+    private LockWaits() {}
 
     /** Takes a step, which must have no effect if it is refused for that reason. */
     public static <T> CompletableFuture<T> outlast(Cluster cluster, Job job, Supplier<CompletableFuture<T>> step) {
@@ -27,7 +27,7 @@ public final class ClosingSwitches {
 
     static boolean isRefusal(Throwable failure) {
         return Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE)
-                && Futures.toError(failure).equals(Replacements.BEING_REPLACED);
+                && ViewLocks.isRefusal(Futures.toError(failure));
     }
 
     private static CompletableFuture<Done> awaitChange(Cluster cluster, Job job, long version) {
