@@ -26,9 +26,6 @@ public sealed interface TypeDetail {
      */
     @Tag(1)
     record Enumeration(String schema, String name, List<String> labels, List<Long> ids) implements Named {
-        /** How the error for a text that is none of its labels begins. */
-        public static final String NO_SUCH_LABEL = "invalid input value for enum ";
-
         public Enumeration {
             labels = List.copyOf(labels);
             ids = List.copyOf(ids);

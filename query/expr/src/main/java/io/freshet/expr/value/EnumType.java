@@ -1,8 +1,7 @@
 package io.freshet.expr.value;
 
-import io.freshet.core.SqlException;
-import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
+import io.freshet.expr.NoSuchLabel;
 import io.freshet.expr.TypeDetail;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.util.Arrays;
@@ -23,9 +22,7 @@ final class EnumType implements ValueType {
     public Datum parse(String text) {
         Datum value = Datum.of(text);
         if (!places.containsKey(value)) {
-            throw new SqlException(
-                    SqlState.INVALID_TEXT_REPRESENTATION,
-                    TypeDetail.Enumeration.NO_SUCH_LABEL + name + ": \"" + text + "\"");
+            throw new NoSuchLabel(name, text);
         }
         return value;
     }

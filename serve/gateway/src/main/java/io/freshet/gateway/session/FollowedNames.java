@@ -14,7 +14,7 @@ import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.expr.TypeDetail;
+import io.freshet.expr.NoSuchLabel;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
@@ -64,8 +64,7 @@ final class FollowedNames {
     }
 
     private boolean lacksLabel(Throwable failure) {
-        return Futures.cause(failure) instanceof SqlException error
-                && error.error().message().startsWith(TypeDetail.Enumeration.NO_SUCH_LABEL)
+        return Futures.cause(failure) instanceof NoSuchLabel
                 && session.cluster.controller().isConnected();
     }
 

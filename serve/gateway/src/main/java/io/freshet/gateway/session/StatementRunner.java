@@ -144,7 +144,7 @@ final class StatementRunner {
     private CompletableFuture<Result> runInTurn(Job job, Invocation invocation, Planned planned) {
         if (planned.prepared().statement() instanceof Bound.Define define && define.isPreliminary()) {
             return session.transactions.settle(job).thenCompose(_ -> {
-                var _ = writes.define(define);
+                var _ = writes.define(invocation.statement().syntax(), define);
                 return planAndRun(job, invocation);
             });
         }
@@ -220,7 +220,7 @@ final class StatementRunner {
                         .thenCompose(checked -> session.transactions
                                 .current()
                                 .awaitTurnOf(job, checked.changes())
-                                .thenApply(_ -> writes.define(checked)));
+                                .thenApply(_ -> writes.define(text.syntax(), checked)));
             case Bound.ManageSource manage -> new SourceChanges(session).run(job, manage, planned.catalog());
             case Bound.ManageSink manage -> new SinkChanges(session).run(job, manage, planned.catalog());
             case Bound.Rows rows -> reads.rows(job, text, rows, execution).thenApply(result -> result);

@@ -27,6 +27,7 @@ import io.freshet.plan.TableDef;
 import io.freshet.plan.Write;
 import io.freshet.source.Operation;
 import io.freshet.source.TransactionResult.Effect;
+import io.freshet.sql.ast.Statement;
 import io.freshet.sql.bound.Bound;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -144,7 +145,7 @@ final class Writes {
         });
     }
 
-    Result define(Bound.Define define) {
+    Result define(Statement syntax, Bound.Define define) {
         Transaction transaction = session.transactions.current();
         transaction.checkWritable(define.tag());
         session.rerun.noteWrite();
@@ -159,7 +160,7 @@ final class Writes {
             }
         }
         transaction.define(define.guarded()).forEach(session::notice);
-        transaction.enforcement().note(define, transaction.lastCatalog());
+        transaction.enforcement().note(syntax, define, transaction.lastCatalog());
         define.notices().forEach(session::notice);
         return new Result.Tag(define.tag());
     }

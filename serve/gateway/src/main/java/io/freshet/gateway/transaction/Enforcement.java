@@ -2,6 +2,7 @@ package io.freshet.gateway.transaction;
 
 import io.freshet.catalog.Catalog;
 import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.ObjectKind;
 import io.freshet.catalog.Premise;
 import io.freshet.catalog.access.RoleChange;
 import io.freshet.catalog.access.Roles;
@@ -11,13 +12,16 @@ import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
+import io.freshet.sql.ast.ObjectStatement;
+import io.freshet.sql.ast.SourceStatement;
+import io.freshet.sql.ast.Statement;
 import io.freshet.sql.bound.Bound;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -25,10 +29,9 @@ import java.util.stream.Stream;
  * it failed for want of a gateway. Sent again, it finds nothing to do, and must still not succeed before every gateway has heard.
  */
 public final class Enforcement {
-    private static final Pattern MAY_NARROW = Pattern.compile(
-            "(ALTER|DROP) (TABLE|(MATERIALIZED )?VIEW|FUNCTION|SCHEMA|OWNED)|CREATE (VIEW|FUNCTION)|REASSIGN OWNED|DROP SOURCE");
-
-    private static final Pattern DROP_BY_NAME = Pattern.compile("DROP (TABLE|(MATERIALIZED )?VIEW|SCHEMA)");
+    /** Those that a DROP looks for by their name alone. */
+    private static final Set<ObjectKind> NAMED =
+            EnumSet.of(ObjectKind.TABLE, ObjectKind.MATERIALIZED_VIEW, ObjectKind.VIEW, ObjectKind.SCHEMA);
 
     /** The controller waits for the gateways at any revocation, even that of a role which doesn't exist. */
     private static final CatalogChange WAIT = new CatalogChange.ChangeRole(new RoleChange.Drop(Long.MIN_VALUE));
@@ -41,18 +44,38 @@ public final class Enforcement {
 
     Enforcement() {}
 
-    public void note(Bound.Define define, Catalog catalog) {
-        if (mayBeSecondTry(define, catalog)) {
-            List<String> names = namesMissedBy(define);
+    public void note(Statement syntax, Bound.Define define, Catalog catalog) {
+        if (mayNarrow(syntax) && mayBeSecondTry(define, catalog)) {
+            List<String> names = syntax instanceof ObjectStatement.Drop drop && NAMED.contains(kindOf(drop))
+                    ? namesMissedBy(define)
+                    : List.of();
             missed.addAll(names);
             mayRepeatAny |= names.isEmpty();
         }
     }
 
+    /** Whether such a statement can take a right away, or pass a name on. */
+    private static boolean mayNarrow(Statement syntax) {
+        return switch (syntax) {
+            case Statement.AlterTable alter ->
+                !alter.alterations().stream().allMatch(Statement.AddColumn.class::isInstance);
+            case ObjectStatement.Alter alter -> hasRights(alter.target().kind());
+            case ObjectStatement.Drop drop -> hasRights(kindOf(drop));
+            case SourceStatement source -> source.action() instanceof SourceStatement.Drop;
+            case ObjectStatement.Owned _, Statement.CreatePlainView _, Statement.CreateFunction _ -> true;
+            default -> false;
+        };
+    }
+
+    private static boolean hasRights(ObjectKind kind) {
+        return kind == ObjectKind.FUNCTION || NAMED.contains(kind);
+    }
+
+    private static ObjectKind kindOf(ObjectStatement.Drop drop) {
+        return drop.targets().getFirst().kind();
+    }
+
     private static List<String> namesMissedBy(Bound.Define define) {
-        if (!DROP_BY_NAME.matcher(define.tag()).matches()) {
-            return List.of();
-        }
         return define.premises().stream()
                 .flatMap(premise -> switch (premise) {
                     case Premise.NameMeans relation ->
@@ -65,8 +88,6 @@ public final class Enforcement {
 
     private static boolean mayBeSecondTry(Bound.Define define, Catalog catalog) {
         return define.changes().stream().allMatch(Premise.class::isInstance)
-                && define.notices().stream().noneMatch(notice -> notice.endsWith("already exists, skipping"))
-                && MAY_NARROW.matcher(define.tag()).matches()
                 && catalog.roles().all().stream().anyMatch(role -> !role.superuser() && role.id() != Roles.PUBLIC.id());
     }
 
