@@ -48,6 +48,15 @@ class Brokers:
         subprocess.run([*JAVA, DUMP, self.plain, topic, self.dir / "dump"], check=True, stdout=subprocess.DEVNULL)
         return [line.split("\t") for line in (self.dir / "dump").read_text().splitlines()]
 
+    def admin(self, statement):
+        """Runs a Java statement with Kafka's admin client as `admin`, and gives what it prints."""
+        program = SCRATCH / "Task.java"
+        program.write_text(f"""import org.apache.kafka.clients.admin.*;
+            import org.apache.kafka.common.*; import org.apache.kafka.common.config.*;
+            void main() throws Exception {{ try (Admin admin = Admin.create(Map.<String, Object>of(
+                "bootstrap.servers", "{self.plain}", "enable.metrics.push", false))) {{ {statement} }} }}""")
+        return subprocess.run([*JAVA, program], check=True, capture_output=True, text=True).stdout
+
     def _address(self, number, kind):
         return f"127.0.0.1:{PORT + 1050 + 3 * number + kind}"
 

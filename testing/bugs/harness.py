@@ -71,6 +71,17 @@ def until(condition, seconds):
     return value
 
 
+def follow(db, name, primary, standby=None):
+    """Makes a source of a Postgres's publication `p`."""
+    servers = f"primary '{primary.url}'" + (f", standby '{standby.url}'" if standby else "")
+    db.execute(f"CREATE SOURCE {name} FROM POSTGRES ({servers}, publication 'p')")
+
+
+def wal_position(upstream):
+    """How far a PostgreSQL primary has written its log, as a frontier counts it."""
+    return upstream.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+
+
 def release(commit):
     """The launcher of an earlier release: RELEASE_LAUNCHER, or else that of a checkout, which RELEASE_CHECKOUTS keeps for the next run."""
     if launcher := os.environ.get("RELEASE_LAUNCHER"):

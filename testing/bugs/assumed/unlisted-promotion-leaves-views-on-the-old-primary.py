@@ -8,13 +8,13 @@ Cause: a promotion writes only to the promoted server. journal/postgres-unfixabl
 
 import time
 
-from harness import PORT, Cluster, Postgres, attempt, verdict
+from harness import PORT, Cluster, Postgres, attempt, follow, verdict
 
 primary = Postgres()
 primary.connect().execute("CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION p FOR ALL TABLES")
 heir = Postgres("heir", PORT + 1001, copy_of=primary)
 db = Cluster("--sources", "", "--workers", "1", memory_mb=4000).connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{primary.url}', publication 'p')")
+follow(db, "s", primary)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM s.t")
 assert attempt(db, "TABLE v") == [(0,)]
 heir.tool("pg_ctl", "-D", heir.dir, "-w", "promote")

@@ -13,12 +13,9 @@ import os
 import subprocess
 
 import harness
-from harness import SCRATCH, Cluster, Postgres, attempt, until, verdict
+from harness import Cluster, Postgres, attempt, follow, release, until, verdict
 
-old = os.environ.get("RELEASE_LAUNCHER")
-if not old:
-    subprocess.run(f"git clone -q . {SCRATCH}/old && git -C {SCRATCH}/old checkout -q 6086a119", shell=True, check=True)
-    old = f"{SCRATCH}/old/freshet"
+old = release("6086a119")
 pg = Postgres(settings=["fsync=off"])
 up = pg.connect()
 up.execute("CREATE TABLE big (id int PRIMARY KEY, n int, body bytea); CREATE PUBLICATION p FOR TABLE big")
@@ -37,7 +34,7 @@ for folder in folders:
 harness._cleanups.append(cluster.down)
 cluster.up()
 db = cluster.connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT count(*), sum(n) FROM shop.big")
 db.execute("SELECT * FROM v")
 

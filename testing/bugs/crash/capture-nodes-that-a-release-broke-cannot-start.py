@@ -14,13 +14,10 @@ import subprocess
 import time
 
 import harness
-from harness import PORT, SCRATCH, Cluster, Postgres, attempt, until, verdict
+from harness import PORT, Cluster, Postgres, attempt, release, until, verdict
 
 COLUMNS = 12
-old = os.environ.get("RELEASE_LAUNCHER")
-if not old:
-    subprocess.run(f"git clone -q . {SCRATCH}/old && git -C {SCRATCH}/old checkout -q 6086a119", shell=True, check=True)
-    old = f"{SCRATCH}/old/freshet"
+old = release("6086a119")
 pg = Postgres()
 up = pg.connect()
 

@@ -6,7 +6,7 @@ Expected: the view follows, and no node dies.
 Got: the limit counts only the values that were sent, so the stored row grows without bound. Every PostgreSQL source of the cluster stops.
 """
 
-from harness import Cluster, Postgres, attempt, until, verdict
+from harness import Cluster, Postgres, attempt, follow, until, verdict
 
 COLUMNS = 12
 pg = Postgres()
@@ -17,7 +17,7 @@ up.execute(
 up.execute("CREATE PUBLICATION p FOR TABLE t")
 cluster = Cluster("--sources", "", "--workers", "2")
 db = cluster.connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT sum(n) FROM shop.t")
 db.execute("SELECT * FROM v")
 

@@ -13,15 +13,11 @@ Repeated: 3 of 3 upgrades and 2 of 2 restores at 521853ec. Control: CONTROL=1 co
 """
 
 import os
-import subprocess
 import time
 
-from harness import PORT, SCRATCH, Cluster, attempt, verdict
+from harness import PORT, SCRATCH, Cluster, attempt, release, verdict
 
-old = os.environ.get("RELEASE_LAUNCHER")
-if not old:
-    subprocess.run(f"git clone -q . {SCRATCH}/old && git -C {SCRATCH}/old checkout -q 6086a119", shell=True, check=True)
-    old = f"{SCRATCH}/old/freshet"
+old = release("6086a119")
 cluster = Cluster("--sources", "a,b", "--workers", "2", memory_mb=4000, launcher=old)
 one, two = cluster.connect(1), cluster.connect(2)
 for n, source in enumerate("ab"):

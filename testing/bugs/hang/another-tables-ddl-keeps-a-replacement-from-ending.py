@@ -12,7 +12,7 @@ import os
 import threading
 import time
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict
 
 server = Postgres(settings=["fsync=off"])
 app = server.connect()
@@ -21,7 +21,7 @@ app.execute(
     "CREATE TABLE other (id int PRIMARY KEY); INSERT INTO other VALUES (1); CREATE PUBLICATION p FOR ALL TABLES"
 )
 db = Cluster("--sources", "", "--workers", "1", memory_mb=4000).connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{server.url}', publication 'p')")
+follow(db, "s", server)
 db.execute("CREATE MATERIALIZED VIEW calm AS SELECT max(id::text) FROM s.calm")
 db.execute("CREATE MATERIALIZED VIEW other AS TABLE s.other")
 db.execute("TABLE calm; TABLE other; SET statement_timeout = '60s'")

@@ -7,7 +7,7 @@ Expected: the view follows, after a new snapshot if need be.
 Got: PostgreSQL says "could not map filenumber ... to relation OID" at every try, and Freshet asks the operator to "Mend the row".
 """
 
-from harness import PORT, Cluster, Postgres, attempt, until, verdict
+from harness import PORT, Cluster, Postgres, attempt, follow, until, verdict
 
 pg = Postgres()
 pg.connect().execute("CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE t")
@@ -15,7 +15,7 @@ pg.connect().execute("VACUUM pg_class")
 standby = Postgres("standby", PORT + 1001, copy_of=pg)
 cluster = Cluster("--sources", "", "--workers", "2")
 db = cluster.connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', standby '{standby.url}', publication 'p')")
+follow(db, "shop", pg, standby)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM shop.t")
 pg.connect().execute("INSERT INTO t VALUES (1)")
 assert until(lambda: attempt(db, "SELECT * FROM v") == [(1,)], 60), "the view never followed"

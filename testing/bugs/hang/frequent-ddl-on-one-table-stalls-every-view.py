@@ -11,7 +11,7 @@ import os
 import threading
 import time
 
-from harness import Cluster, Postgres, until, verdict
+from harness import Cluster, Postgres, follow, until, verdict
 
 CREATE = f"CREATE {'UNLOGGED' if os.environ.get('CONTROL') else ''} TABLE work (id int PRIMARY KEY)"
 STEP = "TRUNCATE work" if os.environ.get("MODE") == "truncate" else f"DROP TABLE work; {CREATE}"
@@ -20,7 +20,7 @@ pg.connect().execute(
     f"CREATE TABLE t (id serial PRIMARY KEY, at float8); {CREATE}; CREATE PUBLICATION p FOR ALL TABLES"
 )
 db = Cluster("--sources", "", "--workers", "1", memory_mb=4000).connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT coalesce(max(at), 0) FROM s.t")
 done = threading.Event()
 

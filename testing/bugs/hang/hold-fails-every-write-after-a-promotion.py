@@ -10,7 +10,7 @@ and 18.6 has not, but only the hold puts it in the way of every write.
 
 import os
 
-from harness import PORT, Cluster, Postgres, attempt, until, verdict
+from harness import PORT, Cluster, Postgres, attempt, follow, until, verdict
 
 os.environ["FRESHET_PG_BIN"] = os.environ["FRESHET_PG17_BIN"]
 primary = Postgres()
@@ -18,7 +18,7 @@ app = primary.connect()
 app.execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1); CREATE PUBLICATION p FOR ALL TABLES")
 standby = Postgres("standby", PORT + 1001, copy_of=primary)
 db = Cluster("--sources", "s", "--workers", "1", memory_mb=4000).connect()
-db.execute(f"CREATE SOURCE a FROM POSTGRES (primary '{primary.url}', standby '{standby.url}', publication 'p')")
+follow(db, "a", primary, standby)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM a.t")
 if not os.environ.get("BUG_CONTROL"):
     db.execute("ALTER SOURCE a INSTALL HOLD")

@@ -10,14 +10,14 @@ A faster machine may need more rows to show it.
 
 import time
 
-from harness import Cluster, Postgres, until, verdict
+from harness import Cluster, Postgres, follow, until, verdict
 
 pg = Postgres(settings=["fsync=off"])
 up = pg.connect()
 up.execute("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE imports (id int, line text)")
 up.execute("CREATE PUBLICATION p FOR TABLE t")
 db = Cluster("--sources", "", "--workers", "1", memory_mb=4000).connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT id FROM s.t")
 assert db.execute("TABLE v").fetchall() == []
 up.execute("""DO $$ BEGIN FOR i IN 1..300000 LOOP

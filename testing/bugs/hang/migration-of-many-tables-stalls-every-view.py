@@ -10,7 +10,7 @@ import itertools
 import threading
 import time
 
-from harness import Cluster, Postgres, until, verdict
+from harness import Cluster, Postgres, follow, until, verdict
 
 TABLES = 300
 pg = Postgres(settings=["fsync=off"])
@@ -18,7 +18,7 @@ app = pg.connect()
 app.execute("CREATE TABLE t (id serial PRIMARY KEY, at float8); CREATE PUBLICATION p FOR ALL TABLES")
 app.execute("; ".join(f"CREATE TABLE t{n} (id int PRIMARY KEY); INSERT INTO t{n} VALUES (1)" for n in range(TABLES)))
 db = Cluster("--sources", "", "--workers", "1", memory_mb=4000).connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT coalesce(max(at), 0) FROM s.t")
 done = threading.Event()
 

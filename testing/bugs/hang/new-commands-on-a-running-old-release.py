@@ -17,12 +17,9 @@ Control: CONTROL=1 runs the same commands with the old launcher. It passes.
 import os
 import subprocess
 
-from harness import SCRATCH, Cluster, attempt, verdict
+from harness import SCRATCH, Cluster, attempt, release, verdict
 
-old = os.environ.get("RELEASE_LAUNCHER")
-if not old:
-    subprocess.run(f"git clone -q . {SCRATCH}/old && git -C {SCRATCH}/old checkout -q 6086a119", shell=True, check=True)
-    old = f"{SCRATCH}/old/freshet"
+old = release("6086a119")
 cluster = Cluster("--sources", "a", "--workers", "2", memory_mb=4000, launcher=old)
 db = cluster.connect()
 db.execute("CREATE TABLE a.t (id int PRIMARY KEY)")

@@ -13,14 +13,14 @@ import os
 import threading
 import time
 
-from harness import Cluster, Postgres, attempt, until, verdict
+from harness import Cluster, Postgres, attempt, follow, until, verdict
 
 server = Postgres(settings=["fsync=off"])
 app = server.connect()
 app.execute("CREATE TABLE calm (id int PRIMARY KEY, name varchar(10)); INSERT INTO calm VALUES (1)")
 app.execute("CREATE TABLE parent (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE PUBLICATION p FOR ALL TABLES")
 db = Cluster("--sources", "", "--workers", "1", memory_mb=4000).connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{server.url}', publication 'p')")
+follow(db, "s", server)
 db.execute("CREATE MATERIALIZED VIEW calm AS TABLE s.calm; CREATE MATERIALIZED VIEW restless AS TABLE s.parent")
 db.execute("TABLE calm; TABLE restless; SET statement_timeout = '5s'")
 done = threading.Event()

@@ -8,70 +8,18 @@ Cause: controller/moments/MachineClocks.java, median(), gives a tie to the voter
 It needs libfaketime (Debian's package of that name), or its path in FAKETIME_LIBRARY.
 """
 
-import glob
-import json
-import os
-import subprocess
 import time
 
-import harness
-import psycopg
-from harness import PORT, SCRATCH, attempt, until, verdict
+from clocks import TwoMachines, going_by
+from harness import SCRATCH, attempt, until, verdict
 
-library = os.environ.get("FAKETIME_LIBRARY") or glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0]
-mine = SCRATCH / "mine"
-subprocess.run(
-    [
-        "./freshet",
-        "init",
-        "--dir",
-        mine,
-        "--machines",
-        "127.0.0.1=source,replica,controller,store,capture,gateway",
-        "--machines",
-        "127.0.0.2=worker",
-        "--sources",
-        "a",
-        "--workers",
-        "2",
-        "--port",
-        str(PORT),
-    ],
-    check=True,
-    stdout=subprocess.DEVNULL,
-)
-nodes = json.loads((mine / "cluster.json").read_text())["nodes"]
+machines = TwoMachines()
 clock = SCRATCH / "clock"
 clock.write_text("+0")
-faked = {
-    "LD_PRELOAD": library,
-    "FAKETIME_TIMESTAMP_FILE": str(clock),
-    "FAKETIME_CACHE_DURATION": "1",
-    "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-    "FAKETIME_FORCE_MONOTONIC_FIX": "0",
-}
-running = []
-harness._cleanups.append(lambda: [p.kill() for p in running])
-for node in sorted(nodes, key=lambda n: n["role"] != "worker"):
-    wrong = node["role"] != "worker"
-    running.append(
-        subprocess.Popen(
-            ["./freshet", "node", node["name"], "--cluster", mine / "cluster.json", "--dir", SCRATCH / node["name"]],
-            env={**os.environ, "FRESHET_JAVA_OPTS": "-Xmx256m", **(faked if wrong else {})},
-            stdout=subprocess.DEVNULL,
-            stderr=subprocess.DEVNULL,
-        )
-    )
-
-
-def connect():
-    try:
-        return psycopg.connect((mine / "url").read_text().strip(), autocommit=True)
-    except psycopg.Error:
-        return None
-
-
-db = until(connect, 120)
+faked = going_by(clock)
+for node in machines.nodes:
+    machines.start(node, faked if node["role"] != "worker" else {})
+db = machines.connect()
 assert until(lambda: attempt(db, "CREATE TABLE IF NOT EXISTS a.loads (id int PRIMARY KEY, due timestamptz)") == [], 60)
 insert = "INSERT INTO a.loads VALUES (1, now() + interval '30 minutes') ON CONFLICT DO NOTHING"
 assert until(lambda: attempt(db, insert) == [], 60)

@@ -13,7 +13,7 @@ import threading
 import time
 from pathlib import Path
 
-from harness import Cluster, Postgres, attempt, until, verdict
+from harness import Cluster, Postgres, attempt, follow, until, verdict
 
 PAUSE = int(os.environ.get("PAUSE", 70))
 postgres = Postgres(settings=["fsync=off"])
@@ -24,7 +24,7 @@ upstream.execute("""
     CREATE PUBLICATION p FOR TABLE docs WHERE (live)""")
 cluster = Cluster("--sources", "", "--workers", "1", memory_mb=4000)
 db = cluster.connect(options="-c statement_timeout=60s")
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{postgres.url}', publication 'p')")
+follow(db, "s", postgres)
 db.execute("SELECT count(*) FROM s.docs")
 captures = cluster.nodes(role="capture")
 

@@ -16,7 +16,7 @@ import threading
 import time
 from pathlib import Path
 
-from harness import Cluster, Postgres, attempt, until, verdict
+from harness import Cluster, Postgres, attempt, follow, until, verdict
 
 PAUSE = 45
 postgres = Postgres(settings=["fsync=off"])
@@ -28,7 +28,7 @@ upstream.execute("""
 upstream.execute("INSERT INTO big SELECT i, repeat('x', 100) FROM generate_series(1, 600000) i")
 cluster = Cluster("--sources", "", "--workers", "1")
 db = cluster.connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{postgres.url}', publication 'p')")
+follow(db, "s", postgres)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT v FROM s.small")
 db.execute("SELECT * FROM v")
 captures = cluster.nodes(role="capture")

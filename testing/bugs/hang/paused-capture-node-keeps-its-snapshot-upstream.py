@@ -12,7 +12,7 @@ import os
 import time
 from pathlib import Path
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict
 
 postgres = Postgres(settings=["fsync=off"])
 upstream = postgres.connect()
@@ -22,7 +22,7 @@ upstream.execute("""
 cluster = Cluster("--sources", "", "--workers", "1", memory_mb=4000)
 captures = cluster.nodes(role="capture")
 db = cluster.connect(options="-c statement_timeout=100s")
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{postgres.url}', publication 'p')")
+follow(db, "s", postgres)
 
 
 def node_with(port):

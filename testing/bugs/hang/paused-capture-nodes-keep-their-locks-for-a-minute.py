@@ -7,7 +7,7 @@ Expected: that returns at once. Got: it waits until the server ends the silent s
 
 import time
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict
 
 postgres = Postgres(settings=["fsync=off"])
 upstream = postgres.connect()
@@ -15,7 +15,7 @@ upstream.execute("""CREATE TABLE small (id int PRIMARY KEY); CREATE PUBLICATION 
     CREATE TABLE big AS SELECT id, repeat('x', 100) AS v FROM generate_series(1, 600000) id; ALTER TABLE big ADD PRIMARY KEY (id)""")
 cluster = Cluster("--sources", "", "--workers", "1", memory_mb=4000)
 db = cluster.connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{postgres.url}', publication 'p')")
+follow(db, "s", postgres)
 db.execute("TABLE s.small")
 captures = cluster.nodes(role="capture")
 upstream.execute("ALTER PUBLICATION p ADD TABLE big")

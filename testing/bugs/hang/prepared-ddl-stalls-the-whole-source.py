@@ -6,7 +6,7 @@ Expected: the view over the other table shows the write.
 Got: it stands still until the first transaction is resolved, and says only that "changes are being decoded".
 """
 
-from harness import Cluster, Postgres, attempt, until, verdict
+from harness import Cluster, Postgres, attempt, follow, until, verdict
 
 pg = Postgres(settings=("max_prepared_transactions=5",))
 up = pg.connect()
@@ -14,7 +14,7 @@ up.execute(
     "CREATE TABLE locked (id int PRIMARY KEY, x int); CREATE TABLE calm (id int PRIMARY KEY); CREATE PUBLICATION p FOR ALL TABLES"
 )
 db = Cluster("--sources", "", "--workers", "2").connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM shop.calm")
 db.execute("SELECT * FROM v")
 up.execute("BEGIN; CREATE INDEX ON locked (x); PREPARE TRANSACTION 'in doubt'")

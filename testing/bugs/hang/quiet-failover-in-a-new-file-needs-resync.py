@@ -7,7 +7,7 @@ Expected: the source takes a new snapshot.
 Got: it stops until RESYNC, since no file of the log that it has seen is left, and the server's last commit is not its own.
 """
 
-from harness import PORT, Cluster, Postgres, attempt, until, verdict
+from harness import PORT, Cluster, Postgres, attempt, follow, until, verdict
 
 SETTINGS = "archive_mode=on", "archive_command=true", "wal_keep_size=0"
 STATE = "SELECT state, waiting_for FROM freshet.sources"
@@ -16,7 +16,7 @@ db, primary = Cluster("--sources", "").connect(), Postgres(settings=SETTINGS)
 writer = primary.connect()
 writer.execute("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE other (id int); CREATE PUBLICATION p FOR TABLE t")
 standby = Postgres("standby", PORT + 1001, copy_of=primary, settings=SETTINGS)
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{primary.url}', publication 'p')")
+follow(db, "s", primary)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM s.t")
 writer.execute("INSERT INTO t VALUES (1)")
 assert until(lambda: attempt(db, "TABLE v") == [(1,)], 60)

@@ -11,7 +11,7 @@ link without a word, and the run asks again for ever: "capture-1 does not answer
 
 import time
 
-from harness import Cluster, Postgres, attempt, until, verdict
+from harness import Cluster, Postgres, attempt, follow, until, verdict
 
 pg = Postgres()
 up = pg.connect()
@@ -19,7 +19,7 @@ up.execute("""CREATE TABLE orders (id int PRIMARY KEY, k int); CREATE TABLE note
               INSERT INTO notes VALUES (1, 1); CREATE PUBLICATION p FOR ALL TABLES""")
 cluster = Cluster("--sources", "", "--workers", "2")
 db = cluster.connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 assert until(lambda: attempt(db, "SELECT count(*) FROM shop.notes") == [(1,)], 60)
 views = [f"CREATE MATERIALIZED VIEW v{k} AS SELECT count(*) FROM shop.orders WHERE k = {k}" for k in range(12)]
 db.execute("; ".join([*views, "CREATE MATERIALIZED VIEW noted AS SELECT max(n) FROM shop.notes"]))

@@ -10,7 +10,7 @@ capture-1 does not answer", while the source streams. A backup of 0.1.0 that has
 with no DDL at all.
 """
 
-from harness import SCRATCH, Cluster, Postgres, attempt, until, verdict
+from harness import SCRATCH, Cluster, Postgres, attempt, follow, until, verdict
 
 pg = Postgres()
 up = pg.connect()
@@ -20,7 +20,7 @@ up.execute(
 )
 cluster = Cluster("--sources", "", "--workers", "2")
 db = cluster.connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT id, k FROM shop.t")
 db.execute("CREATE MATERIALIZED VIEW untouched AS SELECT count(*) FROM shop.other")
 assert attempt(db, "SELECT * FROM v") == [(1, 5)]

@@ -10,7 +10,7 @@ With CONTROL=1 no column is added, and it returns in 0.1 s.
 import os
 import time
 
-from harness import PORT, Cluster, Postgres, attempt, until, verdict
+from harness import PORT, Cluster, Postgres, attempt, follow, until, verdict
 
 pg = Postgres()
 up = pg.connect()
@@ -18,7 +18,7 @@ up.execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1); CREAT
 standby = Postgres("standby", PORT + 1001, copy_of=pg)
 cluster = Cluster("--sources", "", "--workers", "1", memory_mb=3000)
 db = cluster.connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', standby '{standby.url}', publication 'p')")
+follow(db, "shop", pg, standby)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT id FROM shop.t")
 db.execute("SET statement_timeout = '15s'")
 assert until(lambda: up.execute("SELECT pg_log_standby_snapshot()") and attempt(db, "TABLE v") == [(1,)], 60)

@@ -11,7 +11,7 @@ import os
 import threading
 import time
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict
 
 ROWS, BATCH, BYTES = 90000, 150, 2100
 identity = "FULL" if os.environ.get("CONTROL") else "USING INDEX docs_identity"
@@ -24,7 +24,7 @@ up.execute(f"""
     CREATE PUBLICATION p FOR TABLE docs WHERE (status = 'live')""")
 cluster = Cluster("--sources", "", "--workers", "2")
 db = cluster.connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT count(*), sum(length(body)) FROM shop.docs")
 assert db.execute("SELECT * FROM v").fetchone() == (0, None)
 

@@ -8,19 +8,9 @@ Cause: KafkaTarget.inspect refuses a topic that isn't empty whenever it finds no
 """
 
 import os
-import subprocess
 
-from brokers import JAVA, Brokers
-from harness import SCRATCH, Cluster, attempt, until, verdict
-
-
-def admin(statement):
-    """Runs a Java statement with Kafka's admin client as `admin`, and gives what it prints."""
-    program = SCRATCH / "Task.java"
-    program.write_text(f"""import org.apache.kafka.clients.admin.*; import org.apache.kafka.common.*; import org.apache.kafka.common.config.*;
-        void main() throws Exception {{ try (Admin admin = Admin.create(Map.<String, Object>of(
-            "bootstrap.servers", "{kafka.plain}", "enable.metrics.push", false))) {{ {statement} }} }}""")
-    return subprocess.run([*JAVA, program], check=True, capture_output=True, text=True).stdout
+from brokers import Brokers
+from harness import Cluster, attempt, until, verdict
 
 
 def rows():
@@ -35,7 +25,7 @@ db.execute(create)
 assert until(lambda: rows() == 2, 90), "the first load never came"
 waiting = "SELECT waiting_for FROM freshet.sinks"
 if not os.environ.get("BUG_CONTROL"):
-    admin("""admin.deleteTopics(List.of("out.freshet-progress")).all().get();""")
+    kafka.admin("""admin.deleteTopics(List.of("out.freshet-progress")).all().get();""")
     until(lambda: "refuses" in str(attempt(db, waiting)), 30)
 db.execute("INSERT INTO s.t VALUES (3)")
 went_on, reason = until(lambda: rows() == 3, 25), attempt(db, waiting)

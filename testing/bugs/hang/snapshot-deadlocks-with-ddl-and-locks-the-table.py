@@ -10,7 +10,7 @@ Got: the ALTER TABLE waits for Freshet's first session, which locked every table
 import threading
 import time
 
-from harness import Cluster, Postgres, attempt, until, verdict
+from harness import Cluster, Postgres, attempt, follow, until, verdict
 
 pg = Postgres()
 up = pg.connect()
@@ -20,7 +20,7 @@ for table in ("first", "second"):
     )
 up.execute("CREATE PUBLICATION p FOR ALL TABLES")
 db = Cluster("--sources", "", "--workers", "2").connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 
 deadline = time.monotonic() + 60
 while not up.execute(

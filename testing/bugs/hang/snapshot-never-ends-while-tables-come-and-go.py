@@ -9,7 +9,7 @@ Cause: a snapshot ends only when every table's copy is whole at once, and there 
 import os
 import threading
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict
 
 server = Postgres(settings=["fsync=off"])
 app = server.connect()
@@ -28,7 +28,7 @@ def churn():
 
 job = threading.Thread(target=churn, daemon=True)
 job.start()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{server.url}', publication 'p')")
+follow(db, "s", server)
 db.execute("CREATE MATERIALIZED VIEW v AS TABLE s.calm; SET statement_timeout = '40s'")
 answer = attempt(db, "TABLE v")
 reason = attempt(db, "SELECT waiting_for FROM freshet.views")

@@ -9,14 +9,14 @@ Got: the snapshot is taken and the source says `streaming`, but the view never m
 
 import time
 
-from harness import PORT, Cluster, Postgres, attempt, until, verdict
+from harness import PORT, Cluster, Postgres, attempt, follow, until, verdict
 
 pg = Postgres()
 up = pg.connect()
 up.execute("CREATE TABLE t (id serial PRIMARY KEY); CREATE PUBLICATION p FOR TABLE t")
 stuck = Postgres("stuck", PORT + 1001, copy_of=pg)
 db = Cluster("--sources", "", "--workers", "2").connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', standby '{stuck.url}', publication 'p')")
+follow(db, "shop", pg, stuck)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM shop.t")
 db.execute("SELECT * FROM v")
 

@@ -11,7 +11,7 @@ Control: the setting names the standby.
 
 import os
 
-from harness import PORT, Cluster, Postgres, attempt, until, verdict
+from harness import PORT, Cluster, Postgres, attempt, follow, until, verdict
 
 first = Postgres()
 app = first.connect()
@@ -20,7 +20,7 @@ app.execute(f"ALTER SYSTEM SET synchronous_standby_names = '{'walreceiver' if os
 second = Postgres("second", PORT + 1001, copy_of=first)
 app.execute("SELECT pg_reload_conf()")
 db = Cluster("--sources", "s", "--workers", "1", memory_mb=4000).connect()
-db.execute(f"CREATE SOURCE a FROM POSTGRES (primary '{first.url}', standby '{second.url}', publication 'p')")
+follow(db, "a", first, second)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM a.t")
 app.execute("INSERT INTO t VALUES (1)")
 assert until(lambda: attempt(db, "TABLE v") == [(1,)], 60), "the view never came"

@@ -14,7 +14,7 @@ import os
 import time
 from pathlib import Path
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict, wal_position
 
 TABLES = int(os.environ.get("TABLES", 600))
 extra = ", note text" if os.environ.get("CONTROL") else ""
@@ -24,13 +24,13 @@ up.execute(";".join(f"CREATE TABLE t{i} (id int PRIMARY KEY{extra})" for i in ra
 up.execute("CREATE TABLE other (id serial PRIMARY KEY); CREATE PUBLICATION p FOR ALL TABLES")
 cluster = Cluster("--sources", "", "--workers", "2", memory_mb=4000)
 db = cluster.connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM shop.other")
 db.execute("SET statement_timeout = '60s'")
 assert attempt(db, "SELECT * FROM v") == [(0,)]
 up.execute(";".join(f"TRUNCATE t{i}" for i in range(TABLES)) + "; INSERT INTO other DEFAULT VALUES")
 began = time.monotonic()
-position = up.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+position = wal_position(up)
 db.execute(f"SET freshet.min_frontier = 'shop:{position}'")
 got = attempt(db, "SELECT * FROM v")
 took = time.monotonic() - began

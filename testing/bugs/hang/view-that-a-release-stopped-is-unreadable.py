@@ -8,16 +8,11 @@ Got: the read waits until statement_timeout. No view is shown after an upgrade u
 RELEASE_LAUNCHER is the `freshet` of a built checkout of 0.2.0. Without it, one is made.
 """
 
-import os
-import subprocess
 import time
 
-from harness import SCRATCH, Cluster, attempt, until, verdict
+from harness import Cluster, attempt, release, until, verdict
 
-old = os.environ.get("RELEASE_LAUNCHER")
-if not old:
-    subprocess.run(f"git clone -q . {SCRATCH}/old && git -C {SCRATCH}/old checkout -q 6086a119", shell=True, check=True)
-    old = f"{SCRATCH}/old/freshet"
+old = release("6086a119")
 limits = "--set", "worker.range_memory_mb=16", "--set", "worker.range_disk_bytes=1MB"
 cluster = Cluster("--sources", "a", "--workers", "2", *limits, launcher=old)
 db = cluster.connect()

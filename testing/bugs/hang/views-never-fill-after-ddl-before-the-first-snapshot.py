@@ -7,7 +7,7 @@ Expected: both views answer within seconds.
 Got: neither answers until the workers are restarted. They wait for "a replica of shop to replay position N", which both have passed.
 """
 
-from harness import Cluster, Postgres, attempt, until, verdict
+from harness import Cluster, Postgres, attempt, follow, until, verdict
 
 pg = Postgres()
 up = pg.connect()
@@ -19,7 +19,7 @@ cluster = Cluster("--sources", "", "--workers", "2")
 db = cluster.connect()
 slow = pg.connect()
 slow.execute("BEGIN; SELECT pg_current_xact_id()")
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT id, k FROM shop.t")
 db.execute("CREATE MATERIALIZED VIEW untouched AS SELECT count(*) FROM shop.other")
 up.execute("ALTER TABLE t ALTER k TYPE bigint")

@@ -17,7 +17,7 @@ import threading
 import time
 
 import psycopg
-from harness import Cluster, Postgres, attempt, until, verdict
+from harness import Cluster, Postgres, attempt, follow, until, verdict
 from power import Disk
 
 CUTS = int(os.environ.get("POWER_CUTS", 8))
@@ -255,7 +255,7 @@ if os.environ.get("POWER_POSTGRES") == "1":
     server.connect().execute(
         "CREATE TABLE big (id int PRIMARY KEY, v int, pad text); CREATE TABLE small (LIKE big INCLUDING ALL); CREATE PUBLICATION p FOR ALL TABLES"
     )
-    db.execute(f"CREATE SOURCE public_db FROM POSTGRES (primary '{server.url}', publication 'p')")
+    follow(db, "public_db", server)
     for table, shape in {"big": (40_000, 5_000, 0.3), "small": (2_000, 5, 0.005)}.items():
         writers.append(Writer(table, *shape, connect=server.connect))
         writers[-1].view = f"followed_{table}"

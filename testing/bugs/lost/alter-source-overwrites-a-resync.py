@@ -15,14 +15,14 @@ import threading
 import time
 from urllib.parse import urlsplit
 
-from harness import Cluster, Postgres, until, verdict
+from harness import Cluster, Postgres, follow, until, verdict
 
 pg = Postgres()
 up = pg.connect()
 up.execute("CREATE SCHEMA s; CREATE TABLE s.t (id int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE s.t")
 cluster = Cluster("--sources", "", "--workers", "1", memory_mb=4000)
 db = cluster.connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 db.execute("TABLE s.t")
 port = urlsplit(pg.url).port
 relay = socket.create_server(("127.0.0.1", 0))

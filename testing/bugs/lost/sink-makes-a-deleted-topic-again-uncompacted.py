@@ -10,21 +10,11 @@ Cause: the producer of KafkaClients.openProducer asks for the topic's metadata, 
 
 import os
 import re
-import subprocess
 import threading
 import time
 
-from brokers import JAVA, Brokers
-from harness import SCRATCH, Cluster, attempt, until, verdict
-
-
-def admin(statement):
-    """Runs a Java statement with Kafka's admin client as `admin`, and gives what it prints."""
-    program = SCRATCH / "Task.java"
-    program.write_text(f"""import org.apache.kafka.clients.admin.*; import org.apache.kafka.common.*; import org.apache.kafka.common.config.*;
-        void main() throws Exception {{ try (Admin admin = Admin.create(Map.<String, Object>of(
-            "bootstrap.servers", "{kafka.plain}", "enable.metrics.push", false))) {{ {statement} }} }}""")
-    return subprocess.run([*JAVA, program], check=True, capture_output=True, text=True).stdout
+from brokers import Brokers
+from harness import Cluster, attempt, until, verdict
 
 
 def change():
@@ -39,7 +29,7 @@ def is_current():
 
 
 def policy():
-    said = admin("""var topic = new ConfigResource(ConfigResource.Type.TOPIC, "out");
+    said = kafka.admin("""var topic = new ConfigResource(ConfigResource.Type.TOPIC, "out");
         if (admin.listTopics().names().get().contains("out"))
             IO.println("policy=" + admin.describeConfigs(List.of(topic)).all().get().get(topic).get("cleanup.policy").value());""")
     return "".join(re.findall("^policy=(.*)", said, re.M))
@@ -53,7 +43,7 @@ db.execute(f"CREATE SINK k FROM v INTO KAFKA (brokers '{kafka.plain}', topic 'ou
 assert until(is_current, 90), "the first load never came"
 threading.Thread(target=change, daemon=True).start()
 if not os.environ.get("BUG_CONTROL"):
-    admin("""admin.deleteTopics(List.of("out")).all().get();""")
+    kafka.admin("""admin.deleteTopics(List.of("out")).all().get();""")
 time.sleep(3)
 until(is_current, 60)
 until(lambda: policy() == "compact", 10)

@@ -8,19 +8,9 @@ Cause: KafkaTarget.isIntact, in verify and claim, looks only at where the partit
 """
 
 import os
-import subprocess
 
-from brokers import JAVA, Brokers
-from harness import SCRATCH, Cluster, attempt, until, verdict
-
-
-def admin(statement):
-    """Runs a Java statement with Kafka's admin client as `admin`, and gives what it prints."""
-    program = SCRATCH / "Task.java"
-    program.write_text(f"""import org.apache.kafka.clients.admin.*; import org.apache.kafka.common.*; import org.apache.kafka.common.config.*;
-        void main() throws Exception {{ try (Admin admin = Admin.create(Map.<String, Object>of(
-            "bootstrap.servers", "{kafka.plain}", "enable.metrics.push", false))) {{ {statement} }} }}""")
-    return subprocess.run([*JAVA, program], check=True, capture_output=True, text=True).stdout
+from brokers import Brokers
+from harness import Cluster, attempt, until, verdict
 
 
 def rows():
@@ -28,7 +18,7 @@ def rows():
 
 
 kafka, db = Brokers(), Cluster("--sources", "s", "--workers", "1", memory_mb=4000).connect()
-admin(
+kafka.admin(
     """admin.createTopics(List.of(new NewTopic("out", 1, (short) 1).configs(Map.of("cleanup.policy", "compact,delete")))).all().get();"""
 )
 db.execute("CREATE TABLE s.t (id int PRIMARY KEY, n int); INSERT INTO s.t SELECT g, 0 FROM generate_series(1, 20) g")
@@ -38,7 +28,7 @@ if "55000" in answer:
     verdict(True, answer)
 assert until(lambda: rows() == 20, 90), "the first load never came"
 if not os.environ.get("BUG_CONTROL"):
-    admin(
+    kafka.admin(
         """admin.deleteRecords(Map.of(new TopicPartition("out", 0), RecordsToDelete.beforeOffset(-1))).all().get();"""
     )
 db.execute("UPDATE s.t SET n = 1 WHERE id = 1")

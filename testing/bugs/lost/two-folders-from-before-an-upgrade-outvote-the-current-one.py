@@ -10,17 +10,12 @@ history ...: put the right one in its place, or an empty one". The source is dow
 RELEASE_LAUNCHER is the `freshet` of a built checkout of 0.2.0. Without it, one is made.
 """
 
-import os
 import shutil
-import subprocess
 import time
 
-from harness import SCRATCH, Cluster, attempt, until, verdict
+from harness import SCRATCH, Cluster, attempt, release, until, verdict
 
-old = os.environ.get("RELEASE_LAUNCHER")
-if not old:
-    subprocess.run(f"git clone -q . {SCRATCH}/old && git -C {SCRATCH}/old checkout -q 6086a119", shell=True, check=True)
-    old = f"{SCRATCH}/old/freshet"
+old = release("6086a119")
 cluster = Cluster("--sources", "a", "--workers", "2", launcher=old, memory_mb=4000)
 db = cluster.connect()
 db.execute("CREATE TABLE a.t (id int PRIMARY KEY)")

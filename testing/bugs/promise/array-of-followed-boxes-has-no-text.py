@@ -5,7 +5,7 @@ Steps: follow a box column, and one of a stand-in for PostGIS's geometry. Cast t
 Expected: PostgreSQL's text, with semicolons and colons. Got: 0A000.
 """
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict
 
 pg = Postgres()
 up = pg.connect()
@@ -16,7 +16,7 @@ up.execute("""CREATE TYPE geometry;
     CREATE TABLE t (id int PRIMARY KEY, b box, g geometry); CREATE PUBLICATION p FOR TABLE t;
     INSERT INTO t VALUES (1, '(1,1),(0,0)', '0101'), (2, NULL, NULL), (3, '(2,2),(1,1)', '01F0')""")
 db = Cluster("--sources", "", "--workers", "1", memory_mb=4000).connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 query = "SELECT array_agg(b ORDER BY id)::text AS boxes, concat(array_agg(g ORDER BY id)) AS places FROM "
 got = attempt(db, f"CREATE MATERIALIZED VIEW v AS {query} s.t") or attempt(db, "TABLE v")
 expected = attempt(up, query + "t")

@@ -10,14 +10,14 @@ import os
 import time
 from pathlib import Path
 
-from harness import Cluster, Postgres, verdict
+from harness import Cluster, Postgres, follow, verdict
 
 pg = Postgres(settings=["fsync=off", "max_wal_senders=" + os.environ.get("SENDERS", "4")])
 up = pg.connect()
 up.execute("CREATE TABLE t (id serial PRIMARY KEY); CREATE TABLE m (id int PRIMARY KEY)")
 up.execute("CREATE PUBLICATION p FOR ALL TABLES")
 db = Cluster("--sources", "", "--workers", "1", memory_mb=4000).connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 assert db.execute("TABLE s.t").fetchall() == []
 
 migration = pg.connect()

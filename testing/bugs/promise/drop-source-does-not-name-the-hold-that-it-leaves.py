@@ -10,12 +10,12 @@ Cause: PostgresSources.clean tries the hold, and so names its removal, only if d
 import os
 import re
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict
 
 server = Postgres()
 server.connect().execute("CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION p FOR ALL TABLES")
 db = Cluster("--sources", "s", "--workers", "1", memory_mb=4000).connect()
-db.execute(f"CREATE SOURCE a FROM POSTGRES (primary '{server.url}', publication 'p')")
+follow(db, "a", server)
 db.execute("ALTER SOURCE a INSTALL HOLD")
 db.execute("TABLE a.t")
 notices = []

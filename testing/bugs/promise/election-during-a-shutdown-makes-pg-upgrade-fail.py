@@ -11,7 +11,7 @@ Control: BUG_CONTROL=1 pauses a node that doesn't decode.
 import os
 import threading
 
-from harness import Cluster, Postgres, attempt, until, verdict
+from harness import Cluster, Postgres, attempt, follow, until, verdict
 
 UNCONFIRMED = """SELECT count(*) FROM pg_replication_slots,
     pg_logical_slot_peek_binary_changes(slot_name, NULL, NULL, 'proto_version', '1', 'publication_names', 'p')"""
@@ -26,7 +26,7 @@ app = pg.connect()
 app.execute("CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE t")
 cluster = Cluster("--sources", "", "--workers", "1", memory_mb=4000)
 db = cluster.connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM s.t")
 assert attempt(db, "TABLE v") == [(0,)]
 decodes = not os.environ.get("BUG_CONTROL")

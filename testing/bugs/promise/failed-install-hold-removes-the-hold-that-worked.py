@@ -11,7 +11,7 @@ Cause: Hold.install removes a hold that would get two owners before it knows tha
 import os
 import time
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict
 
 pg = Postgres(settings=["fsync=off"])
 up, writer = pg.connect(), pg.connect()
@@ -21,7 +21,7 @@ up.execute("""CREATE ROLE app LOGIN; GRANT CREATE ON DATABASE postgres TO app;
 if os.environ.get("BUG_CONTROL"):
     up.execute("ALTER TABLE later OWNER TO app")
 db = Cluster("--sources", "", "--workers", "1", memory_mb=4000).connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 left = []
 for busy in "later", "u":
     up.execute("ALTER PUBLICATION p SET TABLE t, u")

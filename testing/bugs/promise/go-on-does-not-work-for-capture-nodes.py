@@ -7,14 +7,14 @@ Expected: the source goes on, as a built-in source, a store and the controller d
 Got: "the link to capture-1 closed", every time, and the views stand still until capture-3 is back or replaced.
 """
 
-from harness import Cluster, Postgres, attempt, until, verdict
+from harness import Cluster, Postgres, attempt, follow, until, verdict
 
 pg = Postgres()
 up = pg.connect()
 up.execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1); CREATE PUBLICATION p FOR TABLE t")
 cluster = Cluster("--sources", "", "--workers", "2")
 db = cluster.connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM shop.t")
 assert attempt(db, "SELECT * FROM v") == [(1,)]
 for name in ("capture-3", "capture-1"):

@@ -8,7 +8,7 @@ Cause: that version's pg_dump reads the hold's sequence by name, so each table's
 
 import os
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict
 
 os.environ["FRESHET_PG_BIN"] = os.environ["FRESHET_PG17_BIN"]
 
@@ -17,7 +17,7 @@ up = pg.connect()
 up.execute("CREATE PUBLICATION p FOR ALL TABLES")
 up.execute("CREATE ROLE old_owner; CREATE TABLE t (id int PRIMARY KEY); ALTER TABLE t OWNER TO old_owner")
 db = Cluster("--sources", "", "--workers", "1", memory_mb=4000).connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 db.execute("ALTER SOURCE s INSTALL HOLD")
 up.execute("REASSIGN OWNED BY old_owner TO postgres")
 got = attempt(up, "DROP ROLE old_owner")

@@ -10,7 +10,7 @@ Control: CONTROL=1 installs no hold, and passes.
 
 import os
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict
 
 pg = Postgres()
 up = pg.connect()
@@ -19,7 +19,7 @@ ROLES = ("old_owner", "second", "third")
 for role in ROLES:
     up.execute(f"CREATE ROLE {role}; CREATE TABLE t_{role} (id int PRIMARY KEY); ALTER TABLE t_{role} OWNER TO {role}")
 db = Cluster("--sources", "", "--workers", "1", memory_mb=4000).connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 if not os.environ.get("CONTROL"):
     db.execute("ALTER SOURCE s INSTALL HOLD")
 up.execute(f"REASSIGN OWNED BY {', '.join(ROLES)} TO postgres")

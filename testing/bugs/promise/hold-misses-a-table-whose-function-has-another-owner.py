@@ -6,7 +6,7 @@ Expected: the commit locks the gate. Got: it doesn't, so views over several busy
 Cause: the function runs as its owner, who may not name the gate.
 """
 
-from harness import Cluster, Postgres, verdict
+from harness import Cluster, Postgres, follow, verdict
 
 
 def write_locks_the_gate():
@@ -22,7 +22,7 @@ up = pg.connect()
 up.execute("CREATE ROLE app; CREATE TABLE t (id serial PRIMARY KEY); CREATE PUBLICATION p FOR TABLE t")
 cluster = Cluster("--sources", "", "--workers", "1", memory_mb=4000)
 db = cluster.connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 db.execute(f"ALTER SOURCE s INSTALL HOLD USING '{pg.url}'")
 cluster.down()
 assert write_locks_the_gate(), "the hold never worked"

@@ -12,14 +12,14 @@ Control: there is no upgrade.
 import os
 import time
 
-from harness import Cluster, Postgres, attempt, release, until, verdict
+from harness import Cluster, Postgres, attempt, follow, release, until, verdict
 
 server = Postgres()
 app, job = server.connect(), server.connect()
 app.execute("CREATE TABLE busy (id int PRIMARY KEY); CREATE PUBLICATION p FOR ALL TABLES")
 cluster = Cluster("--sources", "s", "--workers", "1", memory_mb=4000, launcher=release("c3e0c946"))
 db = cluster.connect()
-db.execute(f"CREATE SOURCE a FROM POSTGRES (primary '{server.url}', publication 'p')")
+follow(db, "a", server)
 db.execute("ALTER SOURCE a INSTALL HOLD")
 assert until(lambda: attempt(db, "TABLE a.busy") == [], 60), "the table never came"
 if not os.environ.get("BUG_CONTROL"):

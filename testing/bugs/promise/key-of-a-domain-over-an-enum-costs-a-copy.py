@@ -5,7 +5,7 @@ Steps: update a row with a long value into its table's filter. Expected: no copy
 Cause: PostgreSQL has no = for such a domain.
 """
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict
 
 pg = Postgres(settings=["fsync=off"])
 app = pg.connect()
@@ -14,7 +14,7 @@ app.execute("""CREATE TYPE letter AS ENUM ('a'); CREATE DOMAIN code AS letter;
     INSERT INTO t VALUES ('a', 0, repeat('x', 9000)); CREATE PUBLICATION p FOR TABLE t WHERE (stage = 1)""")
 cluster = Cluster("--sources", "", "--workers", "1", memory_mb=4000)
 db = cluster.connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 assert attempt(db, "TABLE s.t") == []
 app.execute("UPDATE t SET stage = 1")
 assert attempt(db, "SELECT length(body) FROM s.t") == [(9000,)]

@@ -11,7 +11,7 @@ Cause: Writers.haveEnded lets no chunk of the new partition be read until every 
 
 import os
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, verdict, wal_position
 
 server = Postgres()
 pg, job = server.connect(), server.connect()
@@ -30,7 +30,7 @@ job.execute("""
 if os.environ.get("BUG_CONTROL"):
     job.execute("ROLLBACK")
 pg.execute("INSERT INTO events VALUES (1, 1)")
-position = pg.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+position = wal_position(pg)
 db.execute(f"SET statement_timeout = '30s'; SET freshet.min_frontier = 'shop:{position}'")
 got = attempt(db, "SELECT * FROM v")
 db.execute("RESET freshet.min_frontier")

@@ -7,21 +7,21 @@ Expected: rows, as from PostgreSQL, where the type's OID is unchanged. Got: 0A00
 
 import os
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict, wal_position
 
 pg = Postgres()
 up = pg.connect()
 up.execute("""CREATE TYPE state AS ENUM ('new'); CREATE TABLE orders (id int PRIMARY KEY, state state);
     INSERT INTO orders VALUES (1, 'new'); CREATE PUBLICATION p FOR ALL TABLES""")
 db = Cluster("--sources", "", "--workers", "2").connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT * FROM shop.orders")
 reader = pg.connect()
 for _ in range(7):
     assert attempt(db, "SELECT id, state FROM v") == attempt(reader, "SELECT id, state FROM orders") == [(1, "new")]
 if not os.environ.get("CONTROL"):
     up.execute("ALTER TYPE state ADD VALUE 'paid'")
-position = up.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+position = wal_position(up)
 db.execute(f"SET statement_timeout = '60s'; SET freshet.min_frontier = 'shop:{position}'")
 db.execute("SELECT count(*) FROM v")
 got = [attempt(db, "SELECT id, state FROM v") for _ in range(3)]

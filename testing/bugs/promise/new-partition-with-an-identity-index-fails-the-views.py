@@ -5,7 +5,7 @@ Steps: follow a table through its root, with REPLICA IDENTITY FULL on its partit
 Expected: the view follows. Got: it fails with 55000.
 """
 
-from harness import Cluster, Postgres, attempt, until, verdict
+from harness import Cluster, Postgres, attempt, follow, until, verdict
 
 pg = Postgres()
 up = pg.connect()
@@ -23,7 +23,7 @@ up.execute(
     "ALTER TABLE events_1 REPLICA IDENTITY FULL; CREATE PUBLICATION p FOR TABLE events WITH (publish_via_partition_root)"
 )
 db = Cluster("--sources", "", "--workers", "1", memory_mb=4000).connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT sum(n) FROM s.events")
 assert db.execute("TABLE v").fetchall() == [(1,)]
 add(2)

@@ -9,7 +9,7 @@ Control: CONTROL=1 declares the parameter as integer.
 
 import os
 
-from harness import Cluster, Postgres, verdict
+from harness import Cluster, Postgres, follow, verdict, wal_position
 
 pg = Postgres()
 up = pg.connect()
@@ -17,7 +17,7 @@ up.execute(
     "CREATE SCHEMA s; CREATE TABLE s.t (id int PRIMARY KEY, name text); INSERT INTO s.t VALUES (1, 'a'); CREATE PUBLICATION p FOR TABLE s.t"
 )
 db = Cluster("--sources", "", "--workers", "1", memory_mb=4000).connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 db.execute("TABLE s.t")
 
 
@@ -30,7 +30,7 @@ for each in up, db:
     each.pgconn.prepare(b"q", b"SELECT name FROM s.t WHERE id = $1", [23] if os.environ.get("CONTROL") else None)
     assert run(each) == b"a"
 up.execute("ALTER TABLE s.t ALTER id TYPE bigint")
-position = up.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+position = wal_position(up)
 db.execute(f"SET freshet.min_frontier = 's:{position}'")
 db.execute("TABLE s.t")
 got = [run(db) for _ in range(3)]

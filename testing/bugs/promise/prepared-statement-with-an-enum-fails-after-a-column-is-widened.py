@@ -6,14 +6,14 @@ Expected: the rows, on both. Got: 0A000 "cached plan must not change result type
 Cause: the statement was planned with its first parameter types only if an OID described each of them in full, and a declared enum kept its labels.
 """
 
-from harness import Cluster, Postgres, verdict
+from harness import Cluster, Postgres, follow, verdict, wal_position
 
 pg = Postgres()
 up = pg.connect()
 up.execute("""CREATE SCHEMA s; CREATE TYPE state AS ENUM ('new', 'sent'); CREATE TABLE s.t (id int PRIMARY KEY, name text, state state);
     INSERT INTO s.t VALUES (1, 'a', 'new'), (2, 'b', 'sent'); CREATE PUBLICATION p FOR TABLE s.t""")
 db = Cluster("--sources", "", "--workers", "1", memory_mb=4000).connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 db.execute("TABLE s.t")
 STATEMENTS = {
     b"equal": b"SELECT name FROM s.t WHERE id > $1 AND state = $2 ORDER BY 1",
@@ -42,7 +42,7 @@ for change in (
     "ALTER TYPE state RENAME VALUE 'new' TO 'open'",
 ):
     up.execute(change)
-    position = up.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+    position = wal_position(up)
     db.execute(f"SET freshet.min_frontier = 's:{position}'")
     db.execute("TABLE s.t")
     for name in STATEMENTS:

@@ -9,7 +9,7 @@ Control: CONTROL=1 makes the database C. LAUNCHER names another build to run.
 
 import os
 
-from harness import Cluster, Postgres, verdict
+from harness import Cluster, Postgres, follow, verdict, wal_position
 
 icu = () if os.environ.get("CONTROL") else ("--locale-provider=icu", "--icu-locale=en-US")
 pg = Postgres(initdb=("-E", "UTF8", "--locale=C", *icu))
@@ -19,7 +19,7 @@ up.execute("""CREATE EXTENSION citext; CREATE SCHEMA s; CREATE TABLE s.t (id int
 db = Cluster(
     "--sources", "", "--workers", "1", memory_mb=4000, launcher=os.environ.get("LAUNCHER", "./freshet")
 ).connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 db.execute("TABLE s.t")
 COLUMNS = b"name", b"doc", b"mail"
 
@@ -34,7 +34,7 @@ for each in up, db:
         each.pgconn.prepare(name, b"SELECT name FROM s.t WHERE id > $1 AND %s = $2" % name)
 assert run(db) == run(up)
 up.execute("ALTER TABLE s.t ALTER id TYPE bigint")
-position = up.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+position = wal_position(up)
 db.execute(f"SET freshet.min_frontier = 's:{position}'")
 db.execute("TABLE s.t")
 run(db)

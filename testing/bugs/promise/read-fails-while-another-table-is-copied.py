@@ -7,7 +7,7 @@ Expected: every read answers. Got, on a busy machine: one failed after 5 s, sinc
 
 import time
 
-from harness import PORT, Cluster, Postgres, attempt, verdict
+from harness import PORT, Cluster, Postgres, attempt, follow, verdict
 
 pg = Postgres(settings=["fsync=off"])
 up = pg.connect()
@@ -15,7 +15,7 @@ up.execute("""CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION p FOR TABL
     CREATE TABLE late (id int PRIMARY KEY, n int); INSERT INTO late SELECT i, i FROM generate_series(1, 3000000) i""")
 standby = Postgres("standby", port=PORT + 1001, copy_of=pg)
 db = Cluster("--sources", "", "--workers", "1", memory_mb=4000).connect(prepare_threshold=None)
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', standby '{standby.url}', publication 'p')")
+follow(db, "s", pg, standby)
 db.execute("TABLE s.t")
 up.execute("ALTER PUBLICATION p ADD TABLE late")
 end, errors, longest = time.time() + 30, [], 0

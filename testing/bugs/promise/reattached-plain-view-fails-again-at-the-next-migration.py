@@ -11,7 +11,7 @@ Control: no table is made.
 
 import os
 
-from harness import PORT, SCRATCH, Cluster, Postgres, Restored, attempt, until, verdict
+from harness import PORT, SCRATCH, Cluster, Postgres, Restored, attempt, follow, until, verdict
 
 server = Postgres(settings=["min_wal_size=32MB", "max_wal_size=32MB"])
 app = server.connect()
@@ -19,7 +19,7 @@ app.execute("CREATE TYPE e AS ENUM ('x', 'y'); CREATE TABLE t (id int PRIMARY KE
 app.execute("INSERT INTO t VALUES (1, 10, 'x'); CREATE PUBLICATION p FOR ALL TABLES")
 old = Cluster("--sources", "s", "--workers", "1", memory_mb=4000)
 db = old.connect()
-db.execute(f"CREATE SOURCE a FROM POSTGRES (primary '{server.url}', publication 'p')")
+follow(db, "a", server)
 db.execute("CREATE VIEW v AS SELECT id FROM a.t WHERE a = 10")
 assert attempt(db, "TABLE v") == [(1,)], "the view never came"
 old.freshet("backup", "--to", str(SCRATCH / "backup"))

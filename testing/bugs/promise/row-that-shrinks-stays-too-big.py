@@ -5,19 +5,19 @@ Steps: a row has two values of 10 MB, so the second is refused. UPDATE sets the 
 Expected: the view recovers, since the row now takes 10 MB. Got: 54000 "makes its row bigger than 16 MB" still.
 """
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict, wal_position
 
 pg = Postgres()
 up = pg.connect()
 up.execute("""CREATE TABLE docs (id int PRIMARY KEY, a text, b text);
     CREATE PUBLICATION p FOR ALL TABLES""")
 db = Cluster("--sources", "", "--workers", "2").connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute("SET statement_timeout = '60s'")
 
 
 def read(query):
-    position = up.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+    position = wal_position(up)
     db.execute(f"SET freshet.min_frontier = 'shop:{position}'")
     return attempt(db, query)
 

@@ -9,7 +9,7 @@ Control: CONTROL=1 stores '{2}'.
 
 import os
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict
 
 pg = Postgres()
 value = "{2}" if os.environ.get("CONTROL") else "{{1,2},{3,4}}"
@@ -17,6 +17,6 @@ pg.connect().execute(
     f"CREATE TABLE t (id int PRIMARY KEY, v int[]); INSERT INTO t VALUES (1, '{value}'); CREATE PUBLICATION p FOR ALL TABLES"
 )
 db = Cluster("--sources", "", "--workers", "1", memory_mb=4000).connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 got = attempt(db, "SELECT * FROM s.t")
 verdict(not db.closed, f"SELECT * gave {got}")

@@ -11,7 +11,7 @@ import os
 import subprocess
 import time
 
-from harness import PORT, Cluster, Postgres, verdict
+from harness import PORT, Cluster, Postgres, follow, verdict
 
 new = Postgres("new", PORT + 1001)
 new.stop()
@@ -26,7 +26,7 @@ if other:
     other.execute(f"CREATE SUBSCRIPTION s CONNECTION '{old.url}' PUBLICATION p")
 else:
     db = Cluster("--sources", "", "--workers", "1", memory_mb=4000).connect()
-    db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{old.url}', publication 'p')")
+    follow(db, "s", old)
     db.execute("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM s.t")
     db.execute("TABLE v")
 user = ["runuser", "-u", "nobody", "--"] if os.geteuid() == 0 else []

@@ -8,12 +8,12 @@ Expected: the slot is dropped or moved on. Got: it keeps all of that log.
 
 import subprocess
 
-from harness import Cluster, Postgres, until, verdict
+from harness import Cluster, Postgres, follow, until, verdict
 
 pg = Postgres(settings=["fsync=off"])
 pg.connect().execute("CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE t")
 db = Cluster("--sources", "", "--workers", "1", memory_mb=4000).connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT id FROM s.t")
 db.execute("TABLE v")
 pg.stop()

@@ -10,13 +10,13 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict
 
 pg = Postgres()
 up = pg.connect()
 up.execute("CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE t WHERE (100 / id > 1)")
 db = Cluster("--sources", "", "--workers", "2").connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM shop.t")
 db.execute("SELECT * FROM v")
 up.execute("INSERT INTO t VALUES (1)")

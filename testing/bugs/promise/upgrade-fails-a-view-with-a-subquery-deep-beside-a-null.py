@@ -9,15 +9,9 @@ Cause: the whole text is bound again, and the subquery's type went with its tabl
 Control: the view "joined", with a subquery BETWEEN NULL AND NULL in a LEFT JOIN's ON, keeps its rows.
 """
 
-import os
-import subprocess
+from harness import Cluster, attempt, release, verdict
 
-from harness import SCRATCH, Cluster, attempt, verdict
-
-old = os.environ.get("RELEASE_LAUNCHER")
-if not old:
-    subprocess.run(f"git clone -q . {SCRATCH}/old && git -C {SCRATCH}/old checkout -q 6086a119", shell=True, check=True)
-    old = f"{SCRATCH}/old/freshet"
+old = release("6086a119")
 QUERIES = {
     "coalesced": "SELECT id FROM a.t WHERE coalesce((SELECT max(x) FROM a.old) + NULL, 1) = id",
     "tested": "SELECT id FROM a.t WHERE ((SELECT max(x) FROM a.old) + NULL) IS NULL",

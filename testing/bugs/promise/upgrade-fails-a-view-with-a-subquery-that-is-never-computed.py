@@ -7,15 +7,9 @@ Got: 55000, "can't be planned by this release", for the first view, until it is 
 Cause: the whole text is bound again, and the subquery's type is not known any more. DeadBranches stood in only for an operand of AND or OR, which is always a boolean.
 """
 
-import os
-import subprocess
+from harness import Cluster, attempt, release, verdict
 
-from harness import SCRATCH, Cluster, attempt, verdict
-
-old = os.environ.get("RELEASE_LAUNCHER")
-if not old:
-    subprocess.run(f"git clone -q . {SCRATCH}/old && git -C {SCRATCH}/old checkout -q 6086a119", shell=True, check=True)
-    old = f"{SCRATCH}/old/freshet"
+old = release("6086a119")
 QUERIES = {
     "compared": "SELECT id FROM a.t WHERE id = 1 OR NULL = (SELECT max(x) FROM a.old)",
     "windowed": "SELECT id FROM a.t WINDOW w AS (ORDER BY (SELECT max(x) FROM a.old))",

@@ -9,7 +9,7 @@ import os
 import subprocess
 import time
 
-from harness import PORT, Cluster, Postgres, until, verdict
+from harness import PORT, Cluster, Postgres, follow, until, verdict
 
 new = Postgres("new", PORT + 1001, settings=["fsync=off"])
 new.stop()
@@ -18,7 +18,7 @@ os.environ["FRESHET_PG_BIN"] = old_tools
 pg = Postgres(initdb=("-E", "UTF8", "--locale=C", "--data-checksums"))
 pg.connect().execute("CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE t")
 db = Cluster("--sources", "", "--workers", "1", memory_mb=4000).connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT id FROM s.t")
 db.execute("TABLE v")
 time.sleep(3)

@@ -11,14 +11,14 @@ Control: CONTROL=1 stores '{1,2}'.
 
 import os
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict, wal_position
 
 up = (pg := Postgres()).connect()
 up.execute("""CREATE SCHEMA s; CREATE TABLE s.t (id int PRIMARY KEY, parent int, tree int, tags int[]);
     INSERT INTO s.t VALUES (1, NULL, 1, '{1}'), (2, 1, 1, '{2}'); CREATE PUBLICATION p FOR ALL TABLES""")
 cluster = Cluster("--sources", "", "--workers", "1", memory_mb=4000)
 db = cluster.connect(options="-c statement_timeout=20000")
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 WALK = """WITH RECURSIVE r AS (SELECT * FROM s.t WHERE id = 1
     UNION ALL SELECT t.* FROM s.t JOIN r ON t.parent = r.id WHERE t.tree = 1) """
 QUERIES = [
@@ -31,7 +31,7 @@ for n, query in enumerate(QUERIES):
     db.execute(f"CREATE MATERIALIZED VIEW v{n} AS {query}")
     db.execute(f"TABLE v{n}")
 up.execute(f"INSERT INTO s.t VALUES (9, NULL, 2, '{'{1,2}' if os.environ.get('CONTROL') else '[0:1]={1,2}'}')")
-position = up.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+position = wal_position(up)
 db.execute(f"SET freshet.min_frontier = 's:{position}'")
 failing = 0
 for n, query in enumerate(QUERIES):

@@ -14,7 +14,7 @@ Repeats: 2 of 2, and once in a probe, on 890bf751. Control: CONTROL=1 gives the 
 
 import os
 
-from harness import PORT, Cluster, Postgres, attempt, until, verdict
+from harness import PORT, Cluster, Postgres, attempt, follow, until, verdict
 
 servers = [Postgres(name, port=PORT + 1000 + i, settings=["fsync=off"]) for i, name in enumerate(["old", "new"])]
 old, new = (server.connect() for server in servers)
@@ -29,7 +29,7 @@ db = cluster.connect()
 db.execute("SET statement_timeout = '60s'")
 for server in servers:
     db.execute("DROP SOURCE IF EXISTS s CASCADE")
-    db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{server.url}', publication 'p')")
+    follow(db, "s", server)
     db.execute("CREATE MATERIALIZED VIEW v AS SELECT v FROM s.t")
     assert attempt(db, "SELECT v FROM v") == [(0,)]
 

@@ -9,22 +9,16 @@ Got: the view gives 55000 until it is replaced. The table was also called shop.a
 RELEASE_LAUNCHER is the `freshet` of a built checkout of 0.2.0. Without it, one is made. Set it to ./freshet for the control.
 """
 
-import os
-import subprocess
-
-from harness import SCRATCH, Cluster, Postgres, attempt, until, verdict
+from harness import Cluster, Postgres, attempt, follow, release, until, verdict
 
 TABLE = "CREATE TABLE app.orders (id int PRIMARY KEY); INSERT INTO app.orders VALUES (1)"
 pg = Postgres()
 up = pg.connect()
 up.execute(f"CREATE SCHEMA app; {TABLE}; CREATE TABLE other (id int PRIMARY KEY); CREATE PUBLICATION p FOR ALL TABLES")
-old = os.environ.get("RELEASE_LAUNCHER")
-if not old:
-    subprocess.run(f"git clone -q . {SCRATCH}/old && git -C {SCRATCH}/old checkout -q 6086a119", shell=True, check=True)
-    old = f"{SCRATCH}/old/freshet"
+old = release("6086a119")
 cluster = Cluster("--sources", "", "--workers", "2", memory_mb=4000, launcher=old)
 db = cluster.connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT * FROM shop.orders")
 assert until(lambda: attempt(db, "SELECT * FROM v") == [(1,)], 60)
 up.execute("DROP TABLE app.orders")

@@ -9,7 +9,7 @@ Cause: the view's earlier definitions knew the source by its name alone.
 
 import os
 
-from harness import PORT, Cluster, Postgres, attempt, until, verdict
+from harness import PORT, Cluster, Postgres, attempt, follow, until, verdict
 
 servers = [Postgres(name, port=PORT + 1000 + i, settings=["fsync=off"]) for i, name in enumerate(["old", "new"])]
 old, new = (server.connect() for server in servers)
@@ -25,7 +25,7 @@ db.execute("SET statement_timeout = '60s'")
 for server in servers:
     db.execute("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT 0 AS v")
     db.execute("DROP SOURCE IF EXISTS s")
-    db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{server.url}', publication 'p')")
+    follow(db, "s", server)
     db.execute("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT v FROM s.t")
     assert attempt(db, "SELECT v FROM v") == [(0,)]
 

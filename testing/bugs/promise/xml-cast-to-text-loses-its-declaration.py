@@ -6,14 +6,14 @@ Steps: a table has an xml document that starts with the usual <?xml version="1.0
 Expected: as PostgreSQL (46, ..., true). Got: (8, another md5, false). The cast is now refused, so the manual's way to use such a value is lost.
 """
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict
 
 pg = Postgres()
 up = pg.connect()
 up.execute("""CREATE TABLE docs (id int PRIMARY KEY, doc xml); CREATE PUBLICATION p FOR ALL TABLES;
     INSERT INTO docs VALUES (1, '<a>1</a>'), (2, '<?xml version="1.0" encoding="UTF-8"?><a>1</a>')""")
 db = Cluster("--sources", "", "--workers", "2", memory_mb=4000).connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute("SET statement_timeout = '60s'")
 query = (
     "SELECT id, length(doc::text) AS size, md5(doc::text) AS digest, starts_with(doc::text, '<?xml') AS declared FROM "

@@ -12,7 +12,7 @@ Control, in this script: the same with 2 s between the commit and the GRANT.
 
 import time
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict, wal_position
 
 TURNS = range(9)
 pg = Postgres()
@@ -23,7 +23,7 @@ for turn in TURNS:
 up.execute("CREATE PUBLICATION p FOR ALL TABLES")
 cluster = Cluster("--sources", "", "--workers", "2", memory_mb=4000)
 db = cluster.connect(prepare_threshold=None)
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute("SET statement_timeout = '60s'")
 db.execute("SELECT * FROM shop.customers0")
 db.execute("CREATE ROLE analyst LOGIN PASSWORD 'secret'")
@@ -34,7 +34,7 @@ def leak(turn, pause):
     """Says what the role can read that it was never granted."""
     table = f"customers{turn}"
     up.execute(f"ALTER TABLE {table} RENAME TO {table}_private; ALTER TABLE scrubbed{turn} RENAME TO {table}")
-    position = up.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+    position = wal_position(up)
     db.execute(f"SET freshet.min_frontier = 'shop:{position}'")
     time.sleep(pause)
     attempt(db, f"GRANT SELECT ON shop.{table} TO analyst")

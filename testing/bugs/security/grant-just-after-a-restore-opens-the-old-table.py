@@ -11,7 +11,7 @@ Control: CONTROL=1 has no running transaction, and passes.
 import os
 import time
 
-from harness import SCRATCH, Cluster, Postgres, attempt, verdict
+from harness import SCRATCH, Cluster, Postgres, attempt, follow, verdict
 
 pg = Postgres()
 up = pg.connect()
@@ -20,7 +20,7 @@ up.execute("""CREATE TABLE prices (id int PRIMARY KEY, cents int); INSERT INTO p
     CREATE TABLE other (id serial PRIMARY KEY); CREATE PUBLICATION p FOR ALL TABLES""")
 cluster = Cluster("--sources", "a", "--workers", "2", memory_mb=4000)
 db = cluster.connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute("CREATE ROLE analyst LOGIN PASSWORD 'x'")
 db.execute("SELECT * FROM shop.prices")
 cluster.freshet("backup", "--to", str(SCRATCH / "backup"))

@@ -9,14 +9,14 @@ Cause: Hold.RECOVERIES takes over every function in the schema whose owner lacks
 
 import os
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict
 
 pg = Postgres()
 up = pg.connect()
 up.execute("""CREATE ROLE app LOGIN; GRANT CREATE ON DATABASE postgres TO app;
     CREATE TABLE t (id int PRIMARY KEY); ALTER TABLE t OWNER TO app; CREATE PUBLICATION p FOR TABLE t""")
 db = Cluster("--sources", "", "--workers", "1", memory_mb=4000).connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 db.execute(f"ALTER SOURCE s INSTALL HOLD USING '{pg.url.replace('postgres@', 'app@')}'")
 schema = up.execute("SELECT nspname FROM pg_namespace WHERE starts_with(nspname, 'freshet_hold_')").fetchone()[0]
 up.execute(f"""SET SESSION AUTHORIZATION app;

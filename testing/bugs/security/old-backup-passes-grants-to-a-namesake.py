@@ -8,21 +8,15 @@ Expected: 42501 on the new table, and the view keeps its table or fails with 550
 RELEASE_LAUNCHER is the `freshet` of a built checkout of 0.2.0. Without it, one is made. Set it to ./freshet for the control.
 """
 
-import os
-import subprocess
+from harness import SCRATCH, Cluster, Postgres, attempt, follow, release, until, verdict
 
-from harness import SCRATCH, Cluster, Postgres, attempt, until, verdict
-
-old = os.environ.get("RELEASE_LAUNCHER")
-if not old:
-    subprocess.run(f"git clone -q . {SCRATCH}/old && git -C {SCRATCH}/old checkout -q 6086a119", shell=True, check=True)
-    old = f"{SCRATCH}/old/freshet"
+old = release("6086a119")
 pg = Postgres()
 up = pg.connect()
 up.execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1); CREATE PUBLICATION p FOR ALL TABLES")
 cluster = Cluster("--sources", "a", "--workers", "2", memory_mb=4000, launcher=old)
 db = cluster.connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT * FROM shop.t")
 db.execute("CREATE USER ana PASSWORD 'a long secret'; GRANT SELECT ON shop.t TO ana")
 assert until(lambda: attempt(db, "SELECT * FROM v") == [(1,)], 60)

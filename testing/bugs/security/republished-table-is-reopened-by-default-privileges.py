@@ -10,14 +10,14 @@ back its old identity. Nothing remembers that it has had its defaults.
 
 import os
 
-from harness import Cluster, Postgres, attempt, until, verdict
+from harness import Cluster, Postgres, attempt, follow, until, verdict
 
 server = Postgres()
 app = server.connect()
 app.execute("CREATE TABLE other (id int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE other")
 cluster = Cluster("--sources", "s", "--workers", "1", memory_mb=4000)
 db = cluster.connect()
-db.execute(f"CREATE SOURCE a FROM POSTGRES (primary '{server.url}', publication 'p')")
+follow(db, "a", server)
 db.execute("CREATE USER ana PASSWORD 'secret'; CREATE USER bob PASSWORD 'secret'")
 db.execute("ALTER DEFAULT PRIVILEGES IN SCHEMA a GRANT SELECT ON TABLES TO ana")
 app.execute("CREATE TABLE salaries (id int PRIMARY KEY); INSERT INTO salaries VALUES (1)")

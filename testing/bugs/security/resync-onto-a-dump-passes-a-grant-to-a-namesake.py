@@ -14,7 +14,7 @@ Control: the new server has used up an oid before the load.
 import os
 import subprocess
 
-from harness import PORT, Cluster, Postgres, attempt, until, verdict
+from harness import PORT, Cluster, Postgres, attempt, follow, until, verdict, wal_position
 
 
 def load(dumped, server):
@@ -31,7 +31,7 @@ first.connect().execute("""
 load(first, second)
 cluster = Cluster("--sources", "s", "--workers", "1", memory_mb=4000)
 db = cluster.connect()
-db.execute(f"CREATE SOURCE a FROM POSTGRES (primary '{second.url}', publication 'p')")
+follow(db, "a", second)
 db.execute("CREATE MATERIALIZED VIEW v AS TABLE a.open")
 db.execute("CREATE USER ana PASSWORD 'secret'; GRANT SELECT ON a.open TO ana")
 assert until(lambda: attempt(db, "TABLE v") == [("open",)], 60), "the view never came"
@@ -52,7 +52,7 @@ db = cluster.connect()
 db.execute(f"ALTER SOURCE a SET (primary '{third.url}')")
 db.execute("ALTER SOURCE a RESYNC")
 assert until(lambda: attempt(db, "TABLE a.mark") == [(1,)], 90), "the snapshot never came"
-now = app.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+now = wal_position(app)
 db.execute(f"SET statement_timeout = '60s'; SET freshet.min_frontier = 'a:{now}'")
 view, read = attempt(db, "TABLE v"), attempt(cluster.connect(1, "ana", "secret"), "TABLE a.open")
 verdict([("secret",)] not in (view, read), f"the view gives {str(view)[:60]}, and ana gets {read}")

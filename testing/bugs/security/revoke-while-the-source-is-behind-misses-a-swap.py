@@ -9,7 +9,7 @@ Got: the role read a1 and b1.
 
 import time
 
-from harness import PORT, Cluster, Postgres, attempt, until, verdict
+from harness import PORT, Cluster, Postgres, attempt, follow, until, verdict
 
 pg = Postgres()
 up = pg.connect()
@@ -20,7 +20,7 @@ up.execute("CREATE PUBLICATION p FOR ALL TABLES")
 standby = Postgres("standby", port=PORT + 1001, copy_of=pg)
 cluster = Cluster("--sources", "", "--workers", "1", memory_mb=3000)
 db = cluster.connect(prepare_threshold=None)
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', standby '{standby.url}', publication 'p')")
+follow(db, "shop", pg, standby)
 db.execute("TABLE shop.a1")
 db.execute("CREATE ROLE r LOGIN PASSWORD 'pw'; GRANT SELECT ON ALL TABLES IN SCHEMA shop TO r")
 db.execute("SET statement_timeout = '15s'")

@@ -10,7 +10,7 @@ Control: the cut is healed before the second tries. In 0.4.0 even the first try 
 
 import os
 
-from harness import Cluster, Postgres, attempt, until, verdict
+from harness import Cluster, Postgres, attempt, follow, until, verdict
 
 TAKINGS = {
     "stored": "BEGIN; DROP MATERIALIZED VIEW stored; CREATE MATERIALIZED VIEW stored AS SELECT id FROM a.t; COMMIT",
@@ -22,7 +22,7 @@ server.connect().execute(TABLE.format("t") + "; CREATE PUBLICATION p FOR ALL TAB
 cluster = Cluster("--sources", "a", "--workers", "1", memory_mb=4000)
 db = cluster.connect()
 db.execute(TABLE.format("a.t"))
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{server.url}', publication 'p')")
+follow(db, "s", server)
 db.execute("CREATE MATERIALIZED VIEW stored AS TABLE a.t")
 db.execute("CREATE MATERIALIZED VIEW followed AS TABLE s.t")
 db.execute("CREATE USER ana PASSWORD 'secret'; GRANT SELECT ON stored, followed TO ana")

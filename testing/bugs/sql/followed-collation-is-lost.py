@@ -9,7 +9,7 @@ Expected: ÉMILE, ÉMILE and émile first, as upstream and as from the table its
 Got: éMILE, éMILE and Zoe first: all three are computed under C.
 """
 
-from harness import Cluster, Postgres, attempt, until, verdict
+from harness import Cluster, Postgres, attempt, follow, until, verdict
 
 pg = Postgres(initdb=("-E", "UTF8", "--locale=C", "--locale-provider=icu", "--icu-locale=en-US"))
 up = pg.connect()
@@ -18,7 +18,7 @@ up.execute("""CREATE SCHEMA shop; CREATE TABLE shop.people (id int PRIMARY KEY, 
     CREATE PUBLICATION p FOR TABLE shop.people;
     CREATE SCHEMA a; CREATE TABLE a.names (id int PRIMARY KEY, name text)""")
 db = Cluster("--sources", "a", "--workers", "2").connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 assert until(lambda: attempt(db, "SELECT count(*) FROM shop.people") == [(2,)], 60)
 db.execute("CREATE TABLE a.names (id int PRIMARY KEY, name text)")
 for side, kind in ((db, "MATERIALIZED VIEW"), (up, "VIEW")):

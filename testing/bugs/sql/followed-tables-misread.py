@@ -6,7 +6,7 @@
 3. A built-in column and a followed one both have COLLATE "en-x-icu". Expected: they can be joined. Got: 42P22, "en-x-icu" and "en-x-icu".
 """
 
-from harness import Cluster, Postgres, attempt, until, verdict
+from harness import Cluster, Postgres, attempt, follow, until, verdict
 
 pg = Postgres()
 up = pg.connect()
@@ -22,7 +22,7 @@ db = Cluster("--sources", "a", "--workers", "2").connect()
 for side in (db, up):
     side.execute('CREATE TABLE a.words (word text COLLATE "en-x-icu" PRIMARY KEY)')
     side.execute("INSERT INTO a.words VALUES ('x')")
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 assert until(lambda: attempt(db, "SELECT count(*) FROM shop.t, shop.parent") == [(4,)], 60)
 
 

@@ -12,7 +12,7 @@ import os
 import threading
 import time
 
-from harness import PORT, Cluster, Postgres, until, verdict
+from harness import PORT, Cluster, Postgres, follow, until, verdict
 
 ROWS = int(os.environ.get("ROWS", 3_000_000))
 MEMORY_MB = int(os.environ.get("MEMORY_MB", 64_000))
@@ -36,7 +36,7 @@ else:
     launcher = os.environ.get("LAUNCHER", "./freshet")
     connect = Cluster("--sources", "", "--workers", "2", memory_mb=MEMORY_MB, launcher=launcher).connect
     db = connect()
-    db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+    follow(db, "s", pg)
     if PACED:
         db.execute("ALTER SOURCE s INSTALL PACE")
     db.execute("CREATE MATERIALIZED VIEW own AS SELECT region, sum(amount) FROM s.big GROUP BY 1")

@@ -10,7 +10,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from harness import Cluster, Postgres, until, verdict
+from harness import Cluster, Postgres, follow, until, verdict
 
 ROWS = int(os.environ.get("ROWS", 20_000_000))
 pg = Postgres(settings=["fsync=off", "shared_buffers=4GB", "max_wal_size=1GB"])
@@ -52,7 +52,7 @@ def cpu_seconds():
 
 
 began, used = time.monotonic(), cpu_seconds()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 assert until(lambda: db.execute("SELECT state FROM freshet.sources").fetchone()[0] == "streaming", 300)
 took, used = time.monotonic() - began, cpu_seconds() - used
 disk = int(subprocess.run(["du", "-sm", cluster.dir], capture_output=True, text=True).stdout.split()[0])

@@ -11,14 +11,14 @@ import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict, wal_position
 
 pg = Postgres()
 up = pg.connect()
 up.execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2); CREATE PUBLICATION p FOR TABLE t")
 cluster = Cluster("--sources", "", "--workers", "2")
 db = cluster.connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT id FROM shop.t")
 assert attempt(db, "SELECT id FROM v ORDER BY id") == [(1,), (2,)]
 time.sleep(3)
@@ -36,7 +36,7 @@ with ThreadPoolExecutor() as pool:
 
 def read():
     up.execute("SELECT pg_logical_emit_message(true, 'flush', '')")
-    position = up.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+    position = wal_position(up)
     db.execute(f"SET statement_timeout = '45s'; SET freshet.min_frontier = 'shop:{position}'")
     return attempt(db, "SELECT id FROM v ORDER BY id")
 

@@ -12,18 +12,18 @@ Control: CONTROL=1 reads the table first, which waits.
 import os
 import time
 
-from harness import Cluster, Postgres, verdict
+from harness import Cluster, Postgres, follow, verdict, wal_position
 
 pg = Postgres()
 up = pg.connect()
 up.execute("CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE t")
 db = Cluster("--sources", "", "--workers", "1", memory_mb=4000).connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 db.execute("TABLE s.t")
 
 
 def position():
-    return int(up.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0])
+    return int(wal_position(up))
 
 
 def count(after, upto):

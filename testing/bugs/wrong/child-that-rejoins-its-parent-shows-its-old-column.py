@@ -9,7 +9,7 @@ Expected: as PostgreSQL's own view, and as the same query run once on Freshet: (
 
 import time
 
-from harness import Cluster, Postgres, attempt, until, verdict
+from harness import Cluster, Postgres, attempt, follow, until, verdict, wal_position
 
 TABLES = ["control", "events", "events2", "events3"]
 pg = Postgres()
@@ -19,12 +19,12 @@ for table in TABLES:
         INSERT INTO {table} VALUES (1, 1); INSERT INTO {table}_2024 VALUES (2, 3); CREATE VIEW of_{table} AS SELECT id, amount FROM {table}""")
 up.execute("CREATE PUBLICATION p FOR ALL TABLES")
 db = Cluster("--sources", "", "--workers", "2", memory_mb=4000).connect(prepare_threshold=None)
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute("SET statement_timeout = '60s'")
 
 
 def read(relation):
-    position = up.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+    position = wal_position(up)
     db.execute(f"SET freshet.min_frontier = 'shop:{position}'")
     return attempt(db, f"SELECT id, amount FROM {relation} ORDER BY id")
 

@@ -10,13 +10,11 @@ Got: the view's time stands still a day ahead, with a lag near 0 and no reason, 
 It needs libfaketime (Debian's package of that name), or its path in FAKETIME_LIBRARY.
 """
 
-import glob
-import os
 import time
 
+from clocks import going_by
 from harness import SCRATCH, Cluster, attempt, verdict
 
-library = os.environ.get("FAKETIME_LIBRARY") or glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0]
 cluster = Cluster("--sources", "a", "--workers", "2")
 db = cluster.connect()
 db.execute("CREATE TABLE a.loads (id int PRIMARY KEY, due timestamptz)")
@@ -25,14 +23,7 @@ db.execute("CREATE MATERIALIZED VIEW overdue AS SELECT id FROM a.loads WHERE due
 cluster.down()
 offset, usual = SCRATCH / "offset", cluster.env
 offset.write_text("+0\n")
-cluster.env = {
-    **usual,
-    "LD_PRELOAD": library,
-    "FAKETIME_TIMESTAMP_FILE": str(offset),
-    "FAKETIME_CACHE_DURATION": "1",
-    "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-    "FAKETIME_FORCE_MONOTONIC_FIX": "0",
-}
+cluster.env = {**usual, **going_by(offset)}
 cluster.up()
 cluster.env = usual
 offset.write_text("+1d\n")

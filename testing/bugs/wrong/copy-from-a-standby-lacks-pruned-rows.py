@@ -10,7 +10,7 @@ Got: 100. The standby replays the vacuum before the new slot exports its older s
 
 import time
 
-from harness import PORT, Cluster, Postgres, attempt, until, verdict
+from harness import PORT, Cluster, Postgres, attempt, follow, until, verdict
 
 pg = Postgres()
 up = pg.connect()
@@ -23,7 +23,7 @@ standby = Postgres(
     "standby", PORT + 1001, copy_of=pg, settings=("wal_retrieve_retry_interval=15s", "max_standby_streaming_delay=0")
 )
 db = Cluster("--sources", "", "--workers", "2").connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', standby '{standby.url}', publication 'p')")
+follow(db, "shop", pg, standby)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM shop.ticks")
 assert db.execute("SELECT * FROM v").fetchall() == [(300,)]
 

@@ -9,7 +9,7 @@ Control: CONTROL=1 prepares the statements after the changes. LAUNCHER names ano
 
 import os
 
-from harness import Cluster, Postgres, verdict
+from harness import Cluster, Postgres, follow, verdict, wal_position
 
 pg = Postgres()
 up = pg.connect()
@@ -18,7 +18,7 @@ up.execute("""CREATE SCHEMA s; CREATE TYPE state AS ENUM ('new', 'sent'); CREATE
 db = Cluster(
     "--sources", "", "--workers", "1", memory_mb=4000, launcher=os.environ.get("LAUNCHER", "./freshet")
 ).connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 db.execute("TABLE s.t")
 STATEMENTS = {
     b"range": (b"SELECT enum_range($1)::text", [None]),
@@ -44,7 +44,7 @@ if not os.environ.get("CONTROL"):
 up.execute("ALTER TYPE state ADD VALUE 'paid'")
 up.execute("""ALTER TYPE state RENAME VALUE 'new' TO 'x'; ALTER TYPE state RENAME VALUE 'sent' TO 'new';
     ALTER TYPE state RENAME VALUE 'x' TO 'sent'; INSERT INTO s.t VALUES (1, 'paid')""")
-position = up.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+position = wal_position(up)
 db.execute(f"SET freshet.min_frontier = 's:{position}'")
 db.execute("TABLE s.t")
 if os.environ.get("CONTROL"):

@@ -11,7 +11,7 @@ import os
 import subprocess
 
 from brokers import DUMP, JAVA, Brokers
-from harness import SCRATCH, Cluster, Postgres, attempt, until, verdict
+from harness import SCRATCH, Cluster, Postgres, attempt, follow, until, verdict
 
 ROWS = 100_000
 kafka, server = Brokers(), Postgres()
@@ -20,7 +20,7 @@ app.execute(f"CREATE TABLE t AS SELECT id, 'kept' AS v FROM generate_series(1, {
 app.execute("ALTER TABLE t ADD PRIMARY KEY (id); CREATE PUBLICATION p FOR TABLE t")
 cluster = Cluster("--sources", "", "--workers", "1", memory_mb=4000)
 db = cluster.connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{server.url}', publication 'p')")
+follow(db, "s", server)
 db.execute("CREATE MATERIALIZED VIEW v AS TABLE s.t")
 db.execute(f"CREATE SINK k FROM v INTO KAFKA (brokers '{kafka.plain}', topic 'out', key (id))")
 assert until(lambda: len(kafka.records("out")) == ROWS, 120), "the first load never came"

@@ -6,7 +6,7 @@ Expected: each row among the changes has the value of its version, or the range 
 Got: the row enters with its old version and the new value. Views and tables are right.
 """
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict
 
 pg = Postgres()
 up = pg.connect()
@@ -15,7 +15,7 @@ up.execute("""
     CREATE UNIQUE INDEX docs_identity ON docs (id, live); ALTER TABLE docs REPLICA IDENTITY USING INDEX docs_identity;
     INSERT INTO docs VALUES (1, false, 1, repeat('1', 3000)); CREATE PUBLICATION p FOR TABLE docs WHERE (live)""")
 db = Cluster("--sources", "", "--workers", "2").connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 assert db.execute("SELECT * FROM shop.docs").fetchall() == []
 
 POSITION = "SELECT pg_current_wal_lsn() - '0/0'"

@@ -6,13 +6,13 @@ Steps: follow an English database, join a table of it to a built-in one, and tak
 Expected: 'ÉMILE', as without the join, or an error. Got: 'éMILE'.
 """
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict
 
 pg = Postgres(initdb=("-E", "UTF8", "--locale=C", "--locale-provider=icu", "--icu-locale=en"))
 pg.connect().execute("""CREATE TYPE who AS ENUM ('émile'); CREATE TABLE t (id int PRIMARY KEY, m who, j json);
     INSERT INTO t VALUES (1, 'émile', '{"name": "émile"}'); CREATE PUBLICATION p FOR TABLE t""")
 db = Cluster("--sources", "own", "--workers", "1", memory_mb=5000).connect()
-db.execute(f"CREATE SOURCE en FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "en", pg)
 db.execute("CREATE TABLE own.t (id int PRIMARY KEY); INSERT INTO own.t VALUES (1)")
 JOIN = "en.t a JOIN own.t b USING (id)"
 db.execute(f"CREATE MATERIALIZED VIEW v AS SELECT m, j FROM {JOIN}")

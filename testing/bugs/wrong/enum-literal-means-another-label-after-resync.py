@@ -10,14 +10,14 @@ Control (CONTROL=1: the new cluster's OIDs are far from the old ones): right.
 import os
 import subprocess
 
-from harness import PORT, Cluster, Postgres, attempt, verdict
+from harness import PORT, Cluster, Postgres, attempt, follow, verdict, wal_position
 
 old = Postgres()
 up = old.connect()
 up.execute("""CREATE TYPE state AS ENUM ('new', 'paid', 'shipped', 'returned'); CREATE TABLE orders (id int PRIMARY KEY, state state);
     INSERT INTO orders VALUES (1, 'new'), (2, 'paid'), (3, 'shipped'), (4, 'returned'); CREATE PUBLICATION p FOR ALL TABLES""")
 db = Cluster("--sources", "", "--workers", "2").connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{old.url}', publication 'p')")
+follow(db, "shop", old)
 db.execute("CREATE MATERIALIZED VIEW paid AS SELECT id, state::text FROM shop.orders WHERE state = 'paid'")
 db.execute("SET statement_timeout = '60s'")
 assert db.execute("SELECT * FROM paid").fetchall() == [(2, "paid")]
@@ -36,7 +36,7 @@ db.execute("ALTER SOURCE shop RESYNC")
 
 
 def read():
-    position = up.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+    position = wal_position(up)
     db.execute(f"SET freshet.min_frontier = 'shop:{position}'")
     return attempt(db, "SELECT * FROM paid")
 

@@ -5,14 +5,14 @@ Steps: filter by m = 'lo' in a function, and in a plain view over a materialized
 Expected: row 1 throughout, or 55000. Got: row 2 from the function at once, and from the plain view after RESYNC.
 """
 
-from harness import Cluster, Postgres, attempt, until, verdict
+from harness import Cluster, Postgres, attempt, follow, until, verdict
 
 pg = Postgres()
 up = pg.connect()
 up.execute("""CREATE TYPE e AS ENUM ('lo', 'hi'); CREATE TABLE t (id int PRIMARY KEY, m e);
     INSERT INTO t VALUES (1, 'lo'), (2, 'hi'); CREATE PUBLICATION p FOR TABLE t""")
 db = Cluster("--sources", "", "--workers", "1", memory_mb=4000).connect(options="-c statement_timeout=15s")
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 db.execute("CREATE FUNCTION f() RETURNS int LANGUAGE sql RETURN (SELECT id FROM s.t WHERE m = 'lo')")
 db.execute("CREATE MATERIALIZED VIEW of_f AS SELECT f()")
 db.execute("CREATE MATERIALIZED VIEW base AS TABLE s.t")

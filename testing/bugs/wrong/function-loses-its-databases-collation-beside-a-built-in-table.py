@@ -11,7 +11,7 @@ Cause: Resolver.asResult strips the body's collation when no argument has one, a
 
 import os
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict
 
 pg = Postgres(initdb=("-E", "UTF8", "--locale=C", "--locale-provider=icu", "--icu-locale=en"))
 pg.connect().execute("""
@@ -20,7 +20,7 @@ ALTER TABLE people REPLICA IDENTITY FULL;
 INSERT INTO people VALUES (1, 'ann'), (2, 'Bob'), (3, 'élan');
 CREATE PUBLICATION p FOR TABLE people""")
 db = Cluster("--sources", "a", "--workers", "1", memory_mb=4000).connect(options="-c statement_timeout=60s")
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute("""
 CREATE TABLE a.picked (id int PRIMARY KEY);
 CREATE FUNCTION name_of(x int) RETURNS text STABLE LANGUAGE sql AS 'SELECT name FROM shop.people WHERE id = x';

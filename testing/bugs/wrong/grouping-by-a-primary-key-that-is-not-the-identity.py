@@ -4,13 +4,13 @@ Promise 6. Steps: follow a table with REPLICA IDENTITY USING INDEX on another co
 Expected: its rows. Got: 42803.
 """
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict
 
 server = Postgres()
 server.connect().execute("""CREATE TABLE t (id int PRIMARY KEY, code text NOT NULL UNIQUE);
     ALTER TABLE t REPLICA IDENTITY USING INDEX t_code_key; INSERT INTO t VALUES (1, 'a'); CREATE PUBLICATION p FOR ALL TABLES""")
 db = Cluster("--sources", "", "--workers", "2").connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{server.url}', publication 'p')")
+follow(db, "shop", server)
 db.execute("SET statement_timeout = '60s'")
 assert db.execute("SELECT id, code FROM shop.t").fetchall() == [(1, "a")]
 got = attempt(db, "SELECT id, code FROM shop.t GROUP BY id")

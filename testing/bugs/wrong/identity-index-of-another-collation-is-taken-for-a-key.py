@@ -7,7 +7,7 @@ Expected: 21000, more than one row returned by a subquery.
 Got: two rows for one order.
 """
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict
 
 pg = Postgres()
 up = pg.connect()
@@ -17,7 +17,7 @@ up.execute("""
     ALTER TABLE users REPLICA IDENTITY USING INDEX exact; INSERT INTO users VALUES ('ann', 1), ('Ann', 2);
     CREATE TABLE orders (id int PRIMARY KEY, buyer citext); INSERT INTO orders VALUES (1, 'ann'); CREATE PUBLICATION p FOR ALL TABLES""")
 db = Cluster("--sources", "", "--workers", "2").connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 query = "SELECT id, (SELECT discount FROM {0}.users WHERE name = buyer) FROM {0}.orders"
 shown, wanted = attempt(db, query.format("shop")), attempt(up, query.format("public"))
 verdict(str(shown)[:5] in ("21000", "0A000"), f"Freshet gives {shown}, and PostgreSQL {wanted}")

@@ -10,7 +10,7 @@ Control: CONTROL=1 declares $2 as text. LAUNCHER names another build to run.
 
 import os
 
-from harness import Cluster, Postgres, verdict
+from harness import Cluster, Postgres, follow, verdict, wal_position
 
 pg = Postgres(initdb=("-E", "UTF8", "--locale=C", "--locale-provider=icu", "--icu-locale=en-US"))
 up = pg.connect()
@@ -19,7 +19,7 @@ up.execute("""CREATE SCHEMA s; CREATE TABLE s.t (id int PRIMARY KEY, n int, c te
 db = Cluster(
     "--sources", "", "--workers", "1", memory_mb=4000, launcher=os.environ.get("LAUNCHER", "./freshet")
 ).connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 db.execute("TABLE s.t")
 for each in up, db:
     text = b"SELECT coalesce($2, c), $2 < 'Z', upper($2) FROM s.t WHERE n < $1"
@@ -33,7 +33,7 @@ def run(connection):
 
 before = run(db)
 up.execute("ALTER TABLE s.t ALTER n TYPE bigint; UPDATE s.t SET n = 2")
-position = up.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+position = wal_position(up)
 db.execute(f"SET freshet.min_frontier = 's:{position}'")
 db.execute("TABLE s.t")
 verdict(before == run(db) == run(up), f"Freshet gives {before} and then {run(db)}, and PostgreSQL {run(up)}")

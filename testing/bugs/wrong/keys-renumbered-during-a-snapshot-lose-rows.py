@@ -12,7 +12,7 @@ Cause: Evidence.doubt compares only the key's columns, and relies on Resolver.re
 import os
 import time
 
-from harness import Cluster, Postgres, until, verdict
+from harness import Cluster, Postgres, until, verdict, wal_position
 
 server = Postgres()
 pg = server.connect()
@@ -37,7 +37,7 @@ pg.execute("""
     ALTER TABLE steps DROP CONSTRAINT steps_pkey;
     UPDATE steps SET id = id + 1;
     ALTER TABLE steps ADD PRIMARY KEY (id)""")
-position = pg.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+position = wal_position(pg)
 db.execute(f"SET statement_timeout = '60s'; SET freshet.min_frontier = 'shop:{position}'")
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT * FROM shop.steps")
 got = db.execute("SELECT * FROM v ORDER BY id").fetchall()

@@ -10,7 +10,7 @@ Control (CONTROL=1: no RESYNC): right.
 import os
 import time
 
-from harness import Cluster, Postgres, attempt, until, verdict
+from harness import Cluster, Postgres, attempt, follow, until, verdict
 
 pg = Postgres()
 up = pg.connect()
@@ -18,7 +18,7 @@ up.execute("""
     CREATE TYPE st AS ENUM ('new', 'paid', 'due'); CREATE TABLE t (id int PRIMARY KEY, s st);
     INSERT INTO t VALUES (1, 'new'), (2, 'paid'), (3, 'due'); CREATE PUBLICATION p FOR TABLE t""")
 db = Cluster("--sources", "", "--workers", "2", memory_mb=4000).connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute("SET statement_timeout = '60s'")
 for label in ("paid", "new"):
     up.execute(f"CREATE VIEW v_{label} AS SELECT id FROM t WHERE s = '{label}'")

@@ -6,12 +6,12 @@ Expected: English for the literals, and C for the built-in table's text. Got: C 
 Cause: a statement whose sources disagree had no default at all.
 """
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict
 
 pg = Postgres(initdb=("-E", "UTF8", "--locale=C", "--locale-provider=icu", "--icu-locale=en"))
 pg.connect().execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1); CREATE PUBLICATION p FOR TABLE t")
 db = Cluster("--sources", "a", "--workers", "1", memory_mb=4000).connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 db.execute("CREATE TABLE a.u (name text PRIMARY KEY); INSERT INTO a.u VALUES ('a')")
 query = "SELECT 'a' < 'B', upper('é'), name < 'B', upper(name || 'é') FROM s.t, a.u"
 db.execute(f"CREATE MATERIALIZED VIEW v (a, b, c, d) AS {query}")

@@ -12,7 +12,7 @@ Control: both standbys get all the log.
 import os
 import time
 
-from harness import PORT, Cluster, Postgres, attempt, until, verdict
+from harness import PORT, Cluster, Postgres, attempt, until, verdict, wal_position
 
 primary = Postgres()
 app = primary.connect()
@@ -42,7 +42,7 @@ if not os.environ.get("BUG_CONTROL"):
 heir.tool("pg_ctl", "-D", heir.dir, "-w", "promote")
 app = heir.connect()
 app.execute("INSERT INTO t VALUES (2)")
-written = app.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+written = wal_position(app)
 time.sleep(5)
 db.execute(f"SET statement_timeout = '20s'; SET freshet.min_frontier = 'a:{written}'")
 answer = attempt(db, "TABLE v")

@@ -8,22 +8,16 @@ Expected: the view fails with 55000. Got: it shows cord's rows.
 RELEASE_LAUNCHER is the `freshet` of a built checkout of 0.2.0. Without it, one is made. Set it to ./freshet for the control.
 """
 
-import os
-import subprocess
+from harness import SCRATCH, Cluster, Postgres, attempt, follow, release, until, verdict
 
-from harness import SCRATCH, Cluster, Postgres, attempt, until, verdict
-
-old = os.environ.get("RELEASE_LAUNCHER")
-if not old:
-    subprocess.run(f"git clone -q . {SCRATCH}/old && git -C {SCRATCH}/old checkout -q 6086a119", shell=True, check=True)
-    old = f"{SCRATCH}/old/freshet"
+old = release("6086a119")
 pg = Postgres()
 up = pg.connect()
 up.execute("""CREATE SCHEMA acme CREATE TABLE orders (note text PRIMARY KEY); INSERT INTO acme.orders VALUES ('of acme');
     CREATE TABLE other (id int PRIMARY KEY); CREATE PUBLICATION p FOR ALL TABLES""")
 cluster = Cluster("--sources", "a", "--workers", "2", memory_mb=4000, launcher=old)
 db = cluster.connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute("CREATE MATERIALIZED VIEW for_acme AS SELECT * FROM shop.orders")
 assert until(lambda: attempt(db, "SELECT * FROM for_acme") == [("of acme",)], 60)
 cluster.freshet("backup", "--to", str(SCRATCH / "backup"))

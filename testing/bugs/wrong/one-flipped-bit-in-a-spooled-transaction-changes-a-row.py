@@ -10,7 +10,7 @@ Got: one amount of 1000000 is 9000000, in the table and in the view. Nothing is 
 
 from pathlib import Path
 
-from harness import Cluster, Postgres, attempt, until, verdict
+from harness import Cluster, Postgres, attempt, follow, until, verdict
 
 TOTALS = "SELECT count(*), sum(amount) FROM {}"
 pg = Postgres(settings=["logical_decoding_work_mem=64kB"])
@@ -20,7 +20,7 @@ up.execute(
 )
 cluster = Cluster("--sources", "a", "--workers", "2", memory_mb=4500)
 db = cluster.connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute(f"CREATE MATERIALIZED VIEW v AS {TOTALS.format('shop.t')}")
 
 

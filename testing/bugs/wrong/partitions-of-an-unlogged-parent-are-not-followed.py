@@ -9,7 +9,7 @@ Got: the view keeps the snapshot's rows for good. The changes come under the par
 
 import os
 
-from harness import Cluster, Postgres, attempt, until, verdict
+from harness import Cluster, Postgres, attempt, until, verdict, wal_position
 
 os.environ["FRESHET_PG_BIN"] = os.environ["FRESHET_PG17_BIN"]
 
@@ -28,7 +28,7 @@ for statement in (
         verdict(True, f"refused: {outcome}")
 assert db.execute("SELECT * FROM v").fetchall() == [([1],)]
 up.execute("INSERT INTO events VALUES (2); DELETE FROM events WHERE id = 1")
-position = up.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+position = wal_position(up)
 db.execute(f"SET statement_timeout = '60s'; SET freshet.min_frontier = 'shop:{position}'")
 right = until(lambda: attempt(db, "SELECT * FROM v") == [([2],)], 15)
 verdict(

@@ -11,7 +11,7 @@ Evidence doesn't compare Leaf.keyIndex.
 
 import os
 
-from harness import Cluster, Postgres, attempt, until, verdict
+from harness import Cluster, Postgres, attempt, follow, until, verdict
 
 pg = Postgres()
 up = pg.connect()
@@ -21,7 +21,7 @@ up.execute(f"""
     INSERT INTO docs VALUES (1, 1, 'a', repeat('a', 4000)), (2, 1, 'b', repeat('b', 4000));
     CREATE PUBLICATION p FOR TABLE docs WITH (publish_via_partition_root = {not os.environ.get("BUG_CONTROL")})""")
 db = Cluster("--sources", "", "--workers", "1", memory_mb=4000).connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT id, name, left(body, 3) FROM s.docs")
 assert len(db.execute("TABLE v").fetchall()) == 2
 up.execute("""

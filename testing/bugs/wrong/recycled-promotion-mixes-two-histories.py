@@ -9,7 +9,7 @@ Got: rows 1, 2 and 4, which no server ever had. Nothing told the histories apart
 
 import time
 
-from harness import PORT, Cluster, Postgres, attempt, until, verdict
+from harness import PORT, Cluster, Postgres, attempt, follow, until, verdict
 
 SWITCH = "SELECT pg_logical_emit_message(true, 'test', ''), pg_switch_wal(), pg_log_standby_snapshot()"
 primary = Postgres()
@@ -18,7 +18,7 @@ primary.connect().execute(
 )
 first, second = (Postgres(f"standby{i}", PORT + 1000 + i, copy_of=primary) for i in (1, 2))
 db = Cluster("--sources", "", "--workers", "2").connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{primary.url}', standby '{first.url}', publication 'p')")
+follow(db, "shop", primary, first)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT array_agg(id ORDER BY id) FROM shop.t")
 assert attempt(db, "SELECT * FROM v") == [([1],)]
 

@@ -10,7 +10,7 @@ Cause: plan/ColumnUse did not count the sort keys that a window's input carries.
 Control: row_number, LIMIT, DISTINCT ON and array_agg have the order in their own keys, and were right.
 """
 
-from harness import Cluster, Postgres, attempt, until, verdict
+from harness import Cluster, Postgres, attempt, follow, until, verdict
 
 ORDERED = "(SELECT * FROM {} ORDER BY d DESC, id) s"
 QUERIES = {
@@ -48,7 +48,7 @@ postgres = Postgres()
 upstream = postgres.connect()
 upstream.execute(TABLE.format("t"))
 upstream.execute("CREATE PUBLICATION p FOR ALL TABLES")
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{postgres.url}', publication 'p')")
+follow(db, "shop", postgres)
 db.execute(f"CREATE MATERIALIZED VIEW followed AS {QUERIES['lead'].format('shop.t')}")
 upstream.execute("ALTER TABLE t DROP COLUMN d; INSERT INTO t VALUES (4)")
 assert until(lambda: attempt(db, "SELECT count(*) FROM shop.t") == [(4,)], 60)

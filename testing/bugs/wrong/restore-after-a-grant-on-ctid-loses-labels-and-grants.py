@@ -10,7 +10,7 @@ Control: CONTROL=1 grants only id.
 import os
 import time
 
-from harness import SCRATCH, Cluster, Postgres, attempt, until, verdict
+from harness import SCRATCH, Cluster, Postgres, attempt, follow, until, verdict
 
 pg = Postgres()
 up = pg.connect()
@@ -19,7 +19,7 @@ up.execute("""CREATE TYPE mood AS ENUM ('a', 'b'); CREATE TABLE t (id int PRIMAR
     CREATE VIEW v AS SELECT id FROM t WHERE m = 'a'""")
 cluster = Cluster("--sources", "", "--workers", "1", memory_mb=3000, launcher=os.environ.get("LAUNCHER", "./freshet"))
 db = cluster.connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT id FROM shop.t WHERE m = 'a'")
 db.execute("CREATE ROLE r LOGIN PASSWORD 'pw'; GRANT SELECT ON shop.other TO r")
 assert db.execute("TABLE v").fetchall() == [(1,)]

@@ -12,7 +12,7 @@ import shutil
 import subprocess
 import time
 
-from harness import SCRATCH, Cluster, Postgres, attempt, until, verdict
+from harness import SCRATCH, Cluster, Postgres, attempt, follow, until, verdict
 
 DISCOUNT = "ALTER TABLE orders ADD discount int DEFAULT 5; ALTER TYPE status ADD VALUE 'refunded'"
 TAX = "ALTER TABLE orders ADD tax int DEFAULT 19; ALTER TYPE status ADD VALUE 'disputed'"
@@ -25,7 +25,7 @@ pg.start()
 pg.connect().execute(DISCOUNT)
 cluster = Cluster("--sources", "a", "--workers", "2", memory_mb=4000)
 db = cluster.connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 VIEWS = {
     "discounts": "SELECT id, discount FROM shop.orders",
     "refunds": "SELECT id FROM shop.orders WHERE status = 'refunded'",

@@ -11,7 +11,7 @@ Control: the server doesn't restart, so the source takes its new snapshot by its
 
 import os
 
-from harness import Cluster, Postgres, attempt, until, verdict
+from harness import Cluster, Postgres, attempt, follow, until, verdict
 
 server = Postgres(settings=["min_wal_size=32MB", "max_wal_size=32MB"])
 app = server.connect()
@@ -19,7 +19,7 @@ app.execute("CREATE TABLE t (word text PRIMARY KEY); CREATE TABLE prices (id int
 app.execute("CREATE PUBLICATION p FOR ALL TABLES")
 cluster = Cluster("--sources", "s", "--workers", "1", memory_mb=4000)
 db = cluster.connect()
-db.execute(f"CREATE SOURCE a FROM POSTGRES (primary '{server.url}', publication 'p')")
+follow(db, "a", server)
 db.execute("CREATE MATERIALIZED VIEW v AS TABLE a.t; CREATE MATERIALIZED VIEW w AS SELECT net FROM a.prices")
 db.execute("CREATE USER ana PASSWORD 'secret'; GRANT SELECT ON a.t TO ana")
 db.execute("TABLE v")

@@ -6,7 +6,7 @@ Steps: a table of fixed-width columns is followed. One migration (one transactio
 Expected: the view has 100 and 200, as PostgreSQL. Got: 1 and 2, at a frontier past the migration, state `streaming`, nothing in left_out.
 """
 
-from harness import Cluster, Postgres, attempt, until, verdict
+from harness import Cluster, Postgres, attempt, follow, until, verdict, wal_position
 
 pg = Postgres(settings=["allow_in_place_tablespaces=on"])
 up = pg.connect()
@@ -14,7 +14,7 @@ up.execute("CREATE TABLESPACE fast LOCATION ''")
 up.execute("""CREATE TABLE prices (id int PRIMARY KEY, cents int); INSERT INTO prices VALUES (1, 1), (2, 2);
     CREATE PUBLICATION p FOR ALL TABLES""")
 db = Cluster("--sources", "", "--workers", "2").connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT * FROM shop.prices")
 assert db.execute("SELECT * FROM v ORDER BY id").fetchall() == [(1, 1), (2, 2)]
 up.execute(
@@ -22,7 +22,7 @@ up.execute(
     "ALTER INDEX prices_pkey SET TABLESPACE fast"
 )
 up.execute("INSERT INTO prices VALUES (3, 300)")
-position = up.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+position = wal_position(up)
 db.execute(f"SET statement_timeout = '60s'; SET freshet.min_frontier = 'shop:{position}'")
 expected = attempt(up, "SELECT * FROM prices ORDER BY id")
 right = until(lambda: attempt(db, "SELECT * FROM v ORDER BY id") == expected, 15)

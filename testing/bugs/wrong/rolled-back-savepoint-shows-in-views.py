@@ -9,7 +9,7 @@ PostgreSQL 18.6 sends no Stream Abort for a subtransaction whose changes it spil
 reached in the middle of a row's out-of-line values, as here, and when a stream starts again inside a big transaction.
 """
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict, wal_position
 
 pg = Postgres()
 up = pg.connect()
@@ -18,13 +18,13 @@ up.execute(
 )
 db = Cluster("--sources", "", "--workers", "2").connect()
 db.execute("SET statement_timeout = '120s'")
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM shop.files")
 
 
 def caught_up():
     up.execute("SELECT pg_logical_emit_message(true, 'flush', '')")
-    position = up.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+    position = wal_position(up)
     db.execute(f"SET freshet.min_frontier = 'shop:{position}'")
     return db.execute("SELECT * FROM v").fetchone()[0]
 

@@ -9,7 +9,7 @@ Got: each has the older rows of one and the newer rows of the other, while the s
 
 import time
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict
 
 pg = Postgres()
 up = pg.connect()
@@ -20,7 +20,7 @@ up.execute("""
     CREATE PUBLICATION p FOR ALL TABLES""")
 db = Cluster("--sources", "", "--workers", "2").connect()
 db.execute("SET statement_timeout = '120s'")
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 
 deadline = time.monotonic() + 60
 while not up.execute(

@@ -9,7 +9,7 @@ Got: the other table's rows; the other column's values; a row without the new co
 
 import time
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict, wal_position
 
 pg = Postgres()
 up = pg.connect()
@@ -17,7 +17,7 @@ up.execute("""
     CREATE TABLE prices (id int PRIMARY KEY, net int, gross int); INSERT INTO prices VALUES (1, 10, 12);
     CREATE TABLE staging (LIKE prices INCLUDING ALL); INSERT INTO staging VALUES (1, 50, 60); CREATE PUBLICATION p FOR ALL TABLES""")
 db = Cluster("--sources", "", "--workers", "2").connect(prepare_threshold=None)
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute("SELECT * FROM shop.prices")
 
 wrong = {}
@@ -36,7 +36,7 @@ for turn in range(5):
         ("column added", f"ALTER TABLE prices ADD c{turn} int DEFAULT 7", "*"),
     ):
         up.execute(change)
-        position = up.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+        position = wal_position(up)
         db.execute(f"SET freshet.min_frontier = 'shop:{position}'")
         shown = attempt(db, f"SELECT {columns} FROM shop.prices")
         wanted = up.execute(f"SELECT {columns} FROM prices", prepare=False).fetchall()

@@ -7,7 +7,7 @@ Expected: 72000, or a frontier that tells the sources apart. Got: it resumes. No
 Cause: the second drop cleared all of the name's tombstones, but gateways knew only how far the second source had got.
 """
 
-from harness import PORT, Cluster, Postgres, attempt, release, until, verdict
+from harness import PORT, Cluster, Postgres, attempt, follow, release, until, verdict
 
 servers = [Postgres(name, port=PORT + 1000 + i, settings=["fsync=off"]) for i, name in enumerate(["a", "b", "c"])]
 for server, segments in zip(servers, (6, 0, 3), strict=True):
@@ -24,7 +24,7 @@ for n, server in enumerate(servers):
         cluster.freshet("versions", "--raise")
         db = cluster.connect()
     db.execute("DROP SOURCE IF EXISTS s CASCADE")
-    db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{server.url}', publication 'p')")
+    follow(db, "s", server)
     db.execute(f"CREATE MATERIALIZED VIEW v AS SELECT {n} FROM s.t")
     assert until(lambda n=n, db=db: attempt(db, "TABLE v") == [(n,)], 60)
 frontier = attempt(db, "SHOW freshet.frontier")[0][0]

@@ -15,7 +15,7 @@ Control: CONTROL=1 leaves the swap out, and is OK.
 import os
 import time
 
-from harness import PORT, Cluster, Postgres, attempt, until, verdict
+from harness import PORT, Cluster, Postgres, attempt, until, verdict, wal_position
 
 primary = Postgres(settings=["fsync=off"])
 admin = primary.connect()
@@ -40,7 +40,7 @@ if not os.environ.get("CONTROL"):
     admin.execute("ALTER DATABASE shop RENAME TO shop_old; ALTER DATABASE restored RENAME TO shop")
 shop = primary.connect("shop")
 shop.execute("INSERT INTO t VALUES (2, 'new')")
-position = shop.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+position = wal_position(shop)
 time.sleep(20)
 
 db.execute(f"SET statement_timeout = '15s'; SET freshet.min_frontier = 's:{position}'")

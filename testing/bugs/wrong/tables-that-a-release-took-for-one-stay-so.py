@@ -9,23 +9,18 @@ Got: both views show t's rows after the DDL, and the user reads s.t.
 RELEASE_LAUNCHER is the `freshet` of a built checkout of 0.2.0. Without it, one is made. Set it to ./freshet for the control.
 """
 
-import os
-import subprocess
 import time
 
-from harness import SCRATCH, Cluster, Postgres, attempt, until, verdict
+from harness import SCRATCH, Cluster, Postgres, attempt, follow, release, until, verdict, wal_position
 
-old = os.environ.get("RELEASE_LAUNCHER")
-if not old:
-    subprocess.run(f"git clone -q . {SCRATCH}/old && git -C {SCRATCH}/old checkout -q 6086a119", shell=True, check=True)
-    old = f"{SCRATCH}/old/freshet"
+old = release("6086a119")
 pg = Postgres()
 up = pg.connect()
 up.execute("""CREATE TABLE t (id int PRIMARY KEY, s varchar(10)); INSERT INTO t VALUES (1, 'old');
     CREATE PUBLICATION p FOR ALL TABLES""")
 cluster = Cluster("--sources", "a", "--workers", "2", memory_mb=4000, launcher=old)
 db = cluster.connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 assert until(lambda: attempt(db, "SELECT s FROM s.t") == [("old",)], 60)
 cluster.freshet("backup", "--to", str(SCRATCH / "backup"))
 cluster.down()
@@ -43,7 +38,7 @@ db.execute("SET statement_timeout = '60s'")
 
 
 def read(query):
-    position = up.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+    position = wal_position(up)
     db.execute(f"SET freshet.min_frontier = 's:{position}'")
     return attempt(db, query)
 

@@ -6,7 +6,7 @@ Steps: between two checks (one transaction here), a table of fixed-width columns
 Expected: each view has (2, 200), as PostgreSQL. Got: the controls do. The other has (2, 2) at a later frontier, and the source is `streaming`.
 """
 
-from harness import Cluster, Postgres, attempt, until, verdict
+from harness import Cluster, Postgres, attempt, follow, until, verdict, wal_position
 
 pg = Postgres(settings=["allow_in_place_tablespaces=on"])
 up = pg.connect()
@@ -14,12 +14,12 @@ up.execute("CREATE TABLESPACE other LOCATION ''")
 up.execute("""CREATE TABLE prices (id int PRIMARY KEY, cents int); CREATE TABLE deleted (LIKE prices INCLUDING ALL);
     CREATE TABLE toasted (LIKE prices INCLUDING ALL, note text); CREATE PUBLICATION p FOR ALL TABLES""")
 db = Cluster("--sources", "", "--workers", "2", memory_mb=4000).connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute("SET statement_timeout = '60s'")
 
 
 def read(view):
-    position = up.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+    position = wal_position(up)
     db.execute(f"SET freshet.min_frontier = 'shop:{position}'")
     return attempt(db, f"SELECT * FROM {view} ORDER BY id")
 

@@ -13,7 +13,7 @@ Control: CONTROL=1 stores a value that Freshet can hold.
 
 import os
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict, wal_position
 
 kind = os.environ.get("KIND", "array")
 type_, one, two, odd = {
@@ -28,7 +28,7 @@ up.execute(f"""CREATE SCHEMA s; CREATE TABLE s.t (id int PRIMARY KEY, v {type_})
     INSERT INTO s.t VALUES (1, {one}); INSERT INTO s.u TABLE s.t; CREATE PUBLICATION p FOR ALL TABLES""")
 cluster = Cluster("--sources", "", "--workers", "1", memory_mb=4000)
 db = cluster.connect(options="-c statement_timeout=20000")
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 QUERIES = [
     "SELECT id FROM s.t WHERE v IS NOT NULL",
     f"SELECT id FROM s.t WHERE v <> {one}",
@@ -41,7 +41,7 @@ for n, query in enumerate(QUERIES):
     db.execute(f"CREATE MATERIALIZED VIEW v{n} AS {query}")
     db.execute(f"TABLE v{n}")
 up.execute(f"INSERT INTO s.t VALUES (2, {odd}); INSERT INTO s.u VALUES (2, {odd})")
-position = up.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+position = wal_position(up)
 db.execute(f"SET freshet.min_frontier = 's:{position}'")
 wrong = 0
 for n, query in enumerate(QUERIES):

@@ -15,15 +15,11 @@ RELEASE_LAUNCHER is the `freshet` of a built checkout of 0.1.0. Without it, one 
 """
 
 import os
-import subprocess
 import time
 
-from harness import SCRATCH, Cluster, attempt, verdict
+from harness import SCRATCH, Cluster, attempt, release, verdict
 
-old = os.environ.get("RELEASE_LAUNCHER")
-if not old:
-    subprocess.run(f"git clone -q . {SCRATCH}/old && git -C {SCRATCH}/old checkout -q 1a5ff21", shell=True, check=True)
-    old = f"{SCRATCH}/old/freshet"
+old = release("1a5ff21")
 cluster = Cluster(
     "--sources", "a", "--workers", "2", "--set", "consensus.checkpoint_bytes=4096", launcher=old, memory_mb=4000
 )

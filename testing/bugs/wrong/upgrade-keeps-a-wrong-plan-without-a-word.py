@@ -10,15 +10,9 @@ nothing tells them from healthy views. The first is a query that both PostgreSQL
 RELEASE_LAUNCHER is the `freshet` of a built checkout of 0.1.0. Without it, one is made.
 """
 
-import os
-import subprocess
+from harness import Cluster, attempt, release, until, verdict
 
-from harness import SCRATCH, Cluster, attempt, until, verdict
-
-old = os.environ.get("RELEASE_LAUNCHER")
-if not old:
-    subprocess.run(f"git clone -q . {SCRATCH}/old && git -C {SCRATCH}/old checkout -q 1a5ff21", shell=True, check=True)
-    old = f"{SCRATCH}/old/freshet"
+old = release("1a5ff21")
 cluster = Cluster("--sources", "a", "--workers", "2", launcher=old)
 db = cluster.connect()
 db.execute("CREATE TABLE a.t (id int PRIMARY KEY, tags int[])")

@@ -11,14 +11,14 @@ Cause: QuotedBodies.readAlteredTable compares only the columns' places, and not 
 
 import os
 
-from harness import Cluster, Postgres, attempt, until, verdict
+from harness import Cluster, Postgres, attempt, follow, until, verdict
 
 control = os.environ.get("BUG_CONTROL")
 pg = Postgres()
 app = pg.connect()
 app.execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1); CREATE PUBLICATION p FOR TABLE t")
 db = Cluster("--sources", "a", "--workers", "1", memory_mb=4000).connect()
-db.execute(f"CREATE SOURCE s FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "s", pg)
 db.execute("CREATE TABLE a.t (id int PRIMARY KEY); INSERT INTO a.t VALUES (1)")
 for name, tables in ("followed", "s.t"), ("own", "a.t, (VALUES (1)) q (n) WHERE n = 1"):
     db.execute(f"CREATE FUNCTION {name}(rate int) RETURNS int LANGUAGE sql STABLE AS 'SELECT rate FROM {tables}'")

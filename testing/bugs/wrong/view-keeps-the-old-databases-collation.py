@@ -9,14 +9,14 @@ Control (CONTROL=1: the view reads a text column, so it is planned again): right
 import os
 import subprocess
 
-from harness import PORT, Cluster, Postgres, attempt, verdict
+from harness import PORT, Cluster, Postgres, attempt, follow, verdict, wal_position
 
 old = Postgres()
 up = old.connect()
 up.execute("""CREATE TABLE orders (id int PRIMARY KEY, doc json, name text);
     INSERT INTO orders VALUES (1, '{"name": "a"}', 'a'), (2, '{"name": "B"}', 'B'); CREATE PUBLICATION p FOR ALL TABLES""")
 db = Cluster("--sources", "", "--workers", "2").connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{old.url}', publication 'p')")
+follow(db, "shop", old)
 first = "min(name)" if os.environ.get("CONTROL") else "min(doc ->> 'name')"
 db.execute(f"CREATE MATERIALIZED VIEW v AS SELECT {first} FROM shop.orders")
 db.execute("SET statement_timeout = '60s'")
@@ -31,7 +31,7 @@ for _ in range(3):
     up.execute("SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()")
 db.execute(f"ALTER SOURCE shop SET (primary '{new.url}')")
 db.execute("ALTER SOURCE shop RESYNC")
-position = up.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+position = wal_position(up)
 db.execute(f"SET freshet.min_frontier = 'shop:{position}'")
 got, expected = attempt(db, "SELECT * FROM v"), attempt(up, f"SELECT {first} FROM orders")
 verdict(

@@ -11,14 +11,14 @@ Control, in this script: the same swap by ALTER TABLE ... SET SCHEMA is right ev
 
 import time
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict, wal_position
 
 pg = Postgres()
 up = pg.connect(prepare_threshold=None)
 up.execute("""CREATE SCHEMA live; CREATE SCHEMA staging; CREATE SCHEMA spare; CREATE PUBLICATION p FOR ALL TABLES;
     CREATE TABLE live.prices (id int PRIMARY KEY, cents int); INSERT INTO live.prices VALUES (1, 100)""")
 db = Cluster("--sources", "", "--workers", "2", memory_mb=4000).connect(prepare_threshold=None)
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute("SET statement_timeout = '60s'")
 db.execute("SELECT * FROM shop.prices")
 up.execute("CREATE TABLE staging.prices (id int PRIMARY KEY, cents int); INSERT INTO staging.prices VALUES (1, 200)")
@@ -32,7 +32,7 @@ BY_SCHEMA = "ALTER SCHEMA live RENAME TO old; ALTER SCHEMA staging RENAME TO liv
 
 def commit(sql):
     up.execute(sql)
-    position = up.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+    position = wal_position(up)
     db.execute(f"SET freshet.min_frontier = 'shop:{position}'")
     return up.execute("SELECT cents FROM live.prices").fetchall()
 

@@ -8,7 +8,7 @@ Expected: CREATE waits or fails, or the view has what its query gives. Got: it s
 
 import time
 
-from harness import PORT, Cluster, Postgres, attempt, until, verdict
+from harness import PORT, Cluster, Postgres, attempt, follow, until, verdict
 
 pg = Postgres()
 up = pg.connect()
@@ -18,7 +18,7 @@ standby = Postgres("standby", port=PORT + 1001, copy_of=pg)
 db = Cluster("--sources", "", "--workers", "1", memory_mb=3000).connect(prepare_threshold=None)
 running = pg.connect()
 running.execute("BEGIN; SELECT pg_current_xact_id(); SELECT pg_log_standby_snapshot()")
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', standby '{standby.url}', publication 'p')")
+follow(db, "shop", pg, standby)
 db.execute("SET statement_timeout = '40s'")
 admin = standby.connect()
 admin.execute("ALTER SYSTEM SET recovery_min_apply_delay = '6s'")

@@ -7,23 +7,17 @@ Cause: the release's tables have no oid and no name on the server until the sour
 RELEASE_LAUNCHER is the `freshet` of a built checkout of 0.2.0. Without it, one is made.
 """
 
-import os
-import subprocess
-
-from harness import PORT, SCRATCH, Cluster, Postgres, attempt, until, verdict
+from harness import PORT, Cluster, Postgres, attempt, follow, release, until, verdict
 
 pg = Postgres()
 up = pg.connect()
 up.execute("""CREATE TABLE prices (id int PRIMARY KEY, cents int); INSERT INTO prices VALUES (1, 100);
     CREATE TABLE staging (LIKE prices INCLUDING ALL); INSERT INTO staging VALUES (1, 200); CREATE PUBLICATION p FOR ALL TABLES""")
 standby = Postgres("standby", PORT + 1001, copy_of=pg)
-old = os.environ.get("RELEASE_LAUNCHER")
-if not old:
-    subprocess.run(f"git clone -q . {SCRATCH}/old && git -C {SCRATCH}/old checkout -q 6086a119", shell=True, check=True)
-    old = f"{SCRATCH}/old/freshet"
+old = release("6086a119")
 cluster = Cluster("--sources", "", "--workers", "1", memory_mb=3000, launcher=old)
 db = cluster.connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', standby '{standby.url}', publication 'p')")
+follow(db, "shop", pg, standby)
 db.execute("SET statement_timeout = '15s'")
 QUERY = "SELECT cents FROM shop.prices"
 assert until(lambda: up.execute("SELECT pg_log_standby_snapshot()") and attempt(db, QUERY) == [(100,)], 90)

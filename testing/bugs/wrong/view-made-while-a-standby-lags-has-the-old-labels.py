@@ -11,7 +11,7 @@ Control: CONTROL=1 has no lag, and passes.
 import os
 import time
 
-from harness import PORT, Cluster, Postgres, attempt, verdict
+from harness import PORT, Cluster, Postgres, attempt, follow, verdict, wal_position
 
 CONTROL = os.environ.get("CONTROL")
 pg = Postgres()
@@ -21,7 +21,7 @@ up.execute("""CREATE TYPE plan AS ENUM ('pro', 'team'); CREATE TABLE accounts (i
     CREATE TABLE other (id serial PRIMARY KEY); CREATE PUBLICATION p FOR ALL TABLES""")
 standby = Postgres("standby", port=PORT + 1001, copy_of=pg)
 db = Cluster("--sources", "", "--workers", "2", memory_mb=4000).connect(prepare_threshold=None)
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', standby '{standby.url}', publication 'p')")
+follow(db, "shop", pg, standby)
 db.execute("SET statement_timeout = '40s'")
 db.execute("SELECT * FROM shop.other")
 
@@ -32,7 +32,7 @@ def state():
 
 def fresh(sql):
     up.execute("INSERT INTO other DEFAULT VALUES; SELECT pg_log_standby_snapshot()")
-    position = up.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+    position = wal_position(up)
     db.execute(f"SET freshet.min_frontier = 'shop:{position}'")
     rows = attempt(db, sql)
     db.execute("RESET freshet.min_frontier")

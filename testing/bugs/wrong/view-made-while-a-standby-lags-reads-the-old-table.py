@@ -13,7 +13,7 @@ Control, in this script: the same with no lag is right.
 
 import time
 
-from harness import PORT, Cluster, Postgres, attempt, verdict
+from harness import PORT, Cluster, Postgres, attempt, follow, verdict, wal_position
 
 pg = Postgres()
 up = pg.connect(prepare_threshold=None)
@@ -22,7 +22,7 @@ up.execute("""CREATE TABLE prices (id int PRIMARY KEY, cents int); INSERT INTO p
 standby = Postgres("standby", port=PORT + 1001, copy_of=pg)
 cluster = Cluster("--sources", "", "--workers", "2", memory_mb=4000)
 db = cluster.connect(prepare_threshold=None)
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', standby '{standby.url}', publication 'p')")
+follow(db, "shop", pg, standby)
 db.execute("SET statement_timeout = '60s'")
 db.execute("SELECT * FROM shop.prices")
 
@@ -36,7 +36,7 @@ def delay(seconds):
 
 def commit(sql):
     up.execute(sql)
-    position = up.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+    position = wal_position(up)
     db.execute(f"SET freshet.min_frontier = 'shop:{position}'")
 
 

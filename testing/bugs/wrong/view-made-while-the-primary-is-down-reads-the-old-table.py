@@ -5,7 +5,7 @@ Steps: the standby's replay is paused. A migration swaps prices and staging by r
 Expected: CREATE waits or fails, or the view has what its query gives. Got: it shows the table that is now called staging.
 """
 
-from harness import PORT, Cluster, Postgres, attempt, until, verdict
+from harness import PORT, Cluster, Postgres, attempt, follow, until, verdict
 
 pg = Postgres()
 up = pg.connect()
@@ -13,7 +13,7 @@ up.execute("""CREATE TABLE prices (id int PRIMARY KEY, cents int); INSERT INTO p
     CREATE TABLE staging (LIKE prices INCLUDING ALL); INSERT INTO staging VALUES (1, 200); CREATE PUBLICATION p FOR ALL TABLES""")
 standby = Postgres("standby", port=PORT + 1001, copy_of=pg)
 db = Cluster("--sources", "", "--workers", "2", memory_mb=4000).connect(prepare_threshold=None)
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', standby '{standby.url}', publication 'p')")
+follow(db, "shop", pg, standby)
 db.execute("SELECT * FROM shop.prices")
 db.execute("SET statement_timeout = '20s'")
 

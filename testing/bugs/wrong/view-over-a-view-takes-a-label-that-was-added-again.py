@@ -12,7 +12,7 @@ import os
 import threading
 import time
 
-from harness import PORT, Cluster, Postgres, attempt, until, verdict
+from harness import PORT, Cluster, Postgres, attempt, follow, until, verdict, wal_position
 
 pg = Postgres()
 up = pg.connect(prepare_threshold=None)
@@ -22,13 +22,13 @@ up.execute("""CREATE TYPE plan AS ENUM ('free', 'pro'); CREATE TABLE accounts (i
 standby = Postgres("standby", port=PORT + 1001, copy_of=pg)
 cluster = Cluster("--sources", "", "--workers", "1", memory_mb=3000)
 db = cluster.connect(prepare_threshold=None)
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', standby '{standby.url}', publication 'p')")
+follow(db, "shop", pg, standby)
 db.execute("SET statement_timeout = '40s'")
 
 
 def fresh(sql):
     up.execute("INSERT INTO other DEFAULT VALUES; SELECT pg_log_standby_snapshot()")
-    position = up.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+    position = wal_position(up)
     db.execute(f"SET freshet.min_frontier = 'shop:{position}'")
     rows = attempt(db, sql)
     db.execute("RESET freshet.min_frontier")

@@ -7,7 +7,7 @@ Expected: that is shop.cord_orders, and the view goes on failing. Got: it is sho
   (The manual's "reads whatever has that name now" covers a table made again; upstream this one has another name.)
 """
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict, wal_position
 
 pg = Postgres()
 up = pg.connect()
@@ -15,12 +15,12 @@ up.execute("""CREATE SCHEMA acme CREATE TABLE orders (note text PRIMARY KEY); IN
     CREATE SCHEMA bolt CREATE TABLE orders (note text PRIMARY KEY);
     CREATE PUBLICATION p FOR ALL TABLES""")
 db = Cluster("--sources", "", "--workers", "2").connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute("SET statement_timeout = '60s'")
 
 
 def read(query):
-    position = up.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+    position = wal_position(up)
     db.execute(f"SET freshet.min_frontier = 'shop:{position}'")
     return attempt(db, query)
 

@@ -9,7 +9,7 @@ Control (CONTROL=1: the view joins a column of the enum's type): right.
 
 import os
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict, wal_position
 
 CONTROL = os.environ.get("CONTROL")
 pg = Postgres()
@@ -18,12 +18,12 @@ up.execute("""CREATE SCHEMA shop; CREATE TYPE state AS ENUM ('new', 'paid'); CRE
     CREATE TABLE shop.events (id int PRIMARY KEY, state text); INSERT INTO shop.events VALUES (1, 'new');
     CREATE PUBLICATION p FOR ALL TABLES""")
 db = Cluster("--sources", "", "--workers", "2").connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute("SET statement_timeout = '60s'")
 
 
 def read(query):
-    position = up.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+    position = wal_position(up)
     db.execute(f"SET freshet.min_frontier = 'shop:{position}'")
     return attempt(db, query)
 

@@ -8,7 +8,7 @@ Got: the new row is there, and lacks the new column.
 
 import time
 
-from harness import Cluster, Postgres, attempt, verdict
+from harness import Cluster, Postgres, attempt, follow, verdict, wal_position
 
 pg = Postgres()
 up = pg.connect()
@@ -16,14 +16,14 @@ up.execute(
     "CREATE TABLE t (id int PRIMARY KEY); CREATE VIEW v AS SELECT id, to_jsonb(t) AS doc FROM t; CREATE PUBLICATION p FOR TABLE t"
 )
 db = Cluster("--sources", "", "--workers", "2").connect()
-db.execute(f"CREATE SOURCE shop FROM POSTGRES (primary '{pg.url}', publication 'p')")
+follow(db, "shop", pg)
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT id, to_jsonb(t) AS doc FROM shop.t")
 db.execute("SELECT * FROM v")
 
 wrong = []
 for turn in range(5):
     up.execute(f"ALTER TABLE t ADD c{turn} int; INSERT INTO t (id, c{turn}) VALUES ({turn}, 7)")
-    position = up.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()[0]
+    position = wal_position(up)
     db.execute(f"SET freshet.min_frontier = 'shop:{position}'")
     shown, wanted = (attempt(side, f"SELECT doc FROM v WHERE id = {turn}") for side in (db, up))
     if isinstance(shown, list) and shown != wanted:
