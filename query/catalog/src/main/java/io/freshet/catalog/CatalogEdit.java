@@ -2,37 +2,30 @@ package io.freshet.catalog;
 
 import io.freshet.catalog.access.Revocation;
 import io.freshet.catalog.access.RoleChange;
-import io.freshet.catalog.access.RoleDef;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.expr.Datum;
-import io.freshet.plan.ColumnUse;
 import io.freshet.plan.Plan;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.TableNotes;
-import io.freshet.plan.Upstream;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 
 /** Makes a batch of changes to a fresh copy of a catalog, and refuses those that would leave it inconsistent. */
 final class CatalogEdit {
     private final Catalog next;
-    private final List<RoleChange> roleChanges = new ArrayList<>();
+    final List<RoleChange> roleChanges = new ArrayList<>();
 
-    private final FormerNames formerNames;
+    final FormerNames formerNames;
     private final Renaming renaming;
     private final SinkRules sinks;
+    private final SourceEdits sources;
+    final TableEdits tables;
 
     /** The objects that clients have dropped or redefined. */
-    private final Set<Long> changed = new HashSet<>();
+    final Set<Long> changed = new HashSet<>();
 
     private boolean knowsDependents;
     private boolean hasPremises;
@@ -42,6 +35,8 @@ final class CatalogEdit {
         this.next = next;
         this.formerNames = new FormerNames(next);
         this.renaming = new Renaming(next);
+        this.sources = new SourceEdits(next, this);
+        this.tables = new TableEdits(next, this);
         this.sinks = new SinkRules(next);
     }
 
@@ -55,24 +50,24 @@ final class CatalogEdit {
                 premise.require(next);
                 hasPremises = true;
             }
-            case CatalogChange.CreateSource(SourceDef source) -> create(source);
+            case CatalogChange.CreateSource(SourceDef source) -> sources.create(source);
             case CatalogChange.CreateBuiltIn(String name) -> {
                 next.requireNoSource(name);
                 next.sources.add(name);
             }
             case CatalogChange.AlterSource(SourceDef source) ->
-                followed(source.id()).ifPresent(old -> {
+                sources.followed(source.id()).ifPresent(old -> {
                     next.followed.put(old.name(), source);
                     raiseVersion(old.id());
                 });
-            case CatalogChange.DropSource(long id) -> followed(id).ifPresent(this::drop);
-            case CatalogChange.CreateTable(TableDef table) -> create(table);
-            case CatalogChange.AlterTable(TableDef table) -> alter(table);
+            case CatalogChange.DropSource(long id) -> sources.followed(id).ifPresent(sources::drop);
+            case CatalogChange.CreateTable(TableDef table) -> tables.create(table);
+            case CatalogChange.AlterTable(TableDef table) -> tables.alter(table);
             case CatalogChange.DropTable(long id) ->
-                next.table(id).or(() -> DeclaredTables.ofRelation(next, id)).ifPresent(this::drop);
-            case CatalogChange.PassFence fence -> pass(fence);
+                next.table(id).or(() -> DeclaredTables.ofRelation(next, id)).ifPresent(tables::drop);
+            case CatalogChange.PassFence fence -> tables.pass(fence);
             case CatalogChange.FollowTables follow ->
-                followed(follow.source()).ifPresent(source -> follow(source, follow));
+                sources.followed(follow.source()).ifPresent(source -> sources.follow(source, follow));
             case CatalogChange.CreateView(ViewDef view) -> create(view);
             case CatalogChange.DropView(long id) -> next.viewOfRelation(id).ifPresent(this::drop);
             case CatalogChange.Replacing step -> replace(step);
@@ -103,7 +98,7 @@ final class CatalogEdit {
             case CatalogChange.ChangeRole(RoleChange role) -> {
                 roleChanges.add(role);
                 if (role instanceof RoleChange.RevokeByName(long id, Revocation revocation)) {
-                    revoke(id, revocation);
+                    sources.revoke(id, revocation);
                 }
             }
         }
@@ -146,7 +141,7 @@ final class CatalogEdit {
     }
 
     /** Copying the roles is dear, so their changes wait until something reads them. */
-    private void settleRoles() {
+    void settleRoles() {
         next.roles = next.roles.apply(
                 roleChanges,
                 object -> next.hasRelation(object)
@@ -163,175 +158,13 @@ final class CatalogEdit {
         next.set(property);
     }
 
-    private void raiseVersion(long object) {
+    void raiseVersion(long object) {
         next.set(new Property.Version(object, next.versionOf(object) + 1));
-    }
-
-    private Optional<SourceDef> followed(long id) {
-        return next.followed.values().stream()
-                .filter(source -> source.id() == id)
-                .findFirst();
-    }
-
-    private void create(SourceDef source) {
-        if (followed(source.id()).isEmpty()) {
-            next.requireNoSource(source.name());
-            next.sources.add(source.name());
-            next.followed.put(source.name(), source);
-        }
-    }
-
-    private void drop(SourceDef source) {
-        refuseIfAny(
-                next.views().stream()
-                        .filter(view -> view.sources().contains(source.name()))
-                        .toList(),
-                "source " + source.name());
-        next.tablesOf(source.name()).forEach(this::drop);
-        next.replacements.retired().stream()
-                .filter(view -> view.sources().contains(source.name()))
-                .forEach(view -> next.replacements.forget(view.id()));
-        // Even one that doesn't read it may remember its positions.
-        next.kept.forget(_ -> true);
-        next.followedRevisions.remove(source.id());
-        next.sources.remove(source.name());
-        next.followed.remove(source.name());
-        formerNames.leaveSource(source.name());
-        roleChanges.add(new RoleChange.SettleRevocations(source.name(), Long.MAX_VALUE));
-    }
-
-    /** Gives a source these tables. A name that passes to another brings the revocations that wait for it. */
-    private void setTables(SourceDef source, List<TableDef> tables, Set<Long> lost) {
-        settleRoles();
-        roleChanges.addAll(new FirstGrants(next, source).on(tables));
-        tables.stream().filter(table -> !next.hasRelation(table.relation())).forEach(this::passComments);
-        tables.stream()
-                .filter(table -> next.table(table.source(), table.name()).isEmpty())
-                .forEach(formerNames::takeTable);
-        Map<Revocation, Optional<Long>> holders = new HashMap<>();
-        next.roles().all().forEach(role -> role.unsettled().forEach(each -> holders.put(each, holderOf(each))));
-        next.setTables(source.name(), tables, lost);
-        for (RoleDef role : next.roles().all()) {
-            role.unsettled().stream()
-                    .filter(each -> !holderOf(each).equals(holders.get(each)))
-                    .forEach(each -> revoke(role.id(), each));
-        }
-    }
-
-    private void passComments(TableDef table) {
-        Upstream upstream = table.upstream();
-        Long namesake = upstream == null ? null : upstream.namesake();
-        if (namesake != null) {
-            next.properties(Property.Comment.class)
-                    .filter(comment -> comment.object() == namesake)
-                    .toList()
-                    .forEach(comment ->
-                            next.set(new Property.Comment(table.relation(), comment.column(), comment.text())));
-        }
-    }
-
-    private void revoke(long role, Revocation revocation) {
-        holderOf(revocation)
-                .ifPresent(relation -> roleChanges.add(
-                        new RoleChange.SetPrivileges(role, List.of(relation), revocation.privileges(), false)));
-    }
-
-    private Optional<Long> holderOf(Revocation revocation) {
-        return next.table(revocation.source(), revocation.table()).map(next::relationOf);
-    }
-
-    private void follow(SourceDef source, CatalogChange.FollowTables change) {
-        if (change.revision() < next.revisionOf(source)) {
-            throw changedMeanwhile("source " + source.name());
-        }
-        next.followedRevisions.put(source.id(), change.revision());
-        // Only views with names follow a change of their tables.
-        next.kept.forget(kept -> kept.reads(source.name()));
-        setTables(
-                source,
-                DeclaredTables.reconcile(next, source.name(), change.tables()),
-                new HashSet<>(Objects.requireNonNullElse(change.lost(), List.of())));
-        FollowedTables tables = new FollowedTables(next);
-        Set<Long> replanned = new HashSet<>();
-        for (CatalogChange.Replanned each : change.views()) {
-            if (next.views.withId(each.predecessor()) == null) {
-                throw changedMeanwhile("materialized view " + each.view().name());
-            }
-            requireTables(each.view());
-            replanned.add(each.predecessor());
-        }
-        for (ViewDef view : next.views()) {
-            if (!replanned.contains(view.id())
-                    && (next.replacements.isFrozen(view.id())
-                            ? !replanned.isEmpty()
-                            : view.sources().contains(source.name()) && tables.isStale(view.guardedPlan()))) {
-                throw changedMeanwhile("materialized view " + view.name());
-            }
-        }
-        if (!replanned.isEmpty()
-                || next.replacements.requested().stream()
-                        .anyMatch(
-                                view -> view.sources().contains(source.name()) && tables.isStale(view.guardedPlan()))) {
-            next.replacements.force(source.name(), change, next.version(), tables);
-        }
-        if (change.lost() != null) {
-            next.replacements.freezeRetired(tables::cannotStep);
-        }
     }
 
     static SqlException changedMeanwhile(String what) {
         return new SqlException(
                 SqlState.SERIALIZATION_FAILURE, "could not serialize access because " + what + " changed meanwhile");
-    }
-
-    private void create(TableDef table) {
-        if (next.table(table.id()).isPresent()) {
-            return;
-        }
-        if (!next.sources.contains(table.source())) {
-            throw new SqlException(SqlState.INVALID_SCHEMA_NAME, "schema \"" + table.source() + "\" does not exist");
-        }
-        if (next.relationNamed(new QualifiedName(table.source(), table.name())).isPresent()) {
-            throw duplicate(table.name());
-        }
-        formerNames.takeTable(table);
-        next.add(table);
-    }
-
-    private void alter(TableDef table) {
-        TableDef current = next.table(table.id()).orElseThrow(() -> missing(table.qualifiedName()));
-        if (current.descendsFrom(table)
-                && current.awaitsKey() == table.awaitsKey()
-                && table.defaultsChangedSince(current).isEmpty()) {
-            return;
-        }
-        if (!table.descendsFrom(current)) {
-            throw alteredMeanwhile(table);
-        }
-        // A retired definition may go on reading the column, since nothing that it computes from now on is shown.
-        for (int place : table.dropped()) {
-            if (!current.dropped().contains(place) && place < current.columns().size()) {
-                refuseIfAny(next.readersOf(current, place), describe(current, place));
-            }
-        }
-        next.add(table.atGeneration(current.generation()).with(current.notes()));
-        raiseVersion(table.id());
-        changed.add(table.id());
-    }
-
-    private static SqlException alteredMeanwhile(TableDef table) {
-        return new SqlException(
-                SqlState.SERIALIZATION_FAILURE,
-                "could not serialize access because table " + table.qualifiedName() + " was altered meanwhile");
-    }
-
-    private void pass(CatalogChange.PassFence fence) {
-        TableDef table = next.table(fence.table()).orElseThrow(() -> changedMeanwhile("a table"));
-        if (table.generation() != fence.generation()) {
-            throw changedMeanwhile("table " + table.qualifiedName());
-        }
-        TableNotes notes = fence.joint() == null ? table.notes() : table.notes().withJoint(fence.joint(), Datum.NULL);
-        next.add(table.atGeneration(table.generation() + 2).with(notes));
     }
 
     private void create(ViewDef view) {
@@ -341,7 +174,7 @@ final class CatalogEdit {
         next.requireOwnSchema(view.qualifiedName().schema());
         next.requireFree(view.qualifiedName());
         name(view.relation(), view.qualifiedName(), view.name().equals(view.storedName()));
-        requireTables(view);
+        tables.requireFor(view);
         // A view that it reads may have been replaced since it was bound.
         Plan plan = Rebinding.of(view, next.views::require);
         // Or be new too, and have got other sources that way. Earlier releases missed that, and their changes may be
@@ -405,7 +238,7 @@ final class CatalogEdit {
                         || next.replacements.draftOf(view).isPresent()) {
                     throw changedMeanwhile("materialized view " + view.name());
                 }
-                requireTables(view);
+                tables.requireFor(view);
                 next.replacements.request(view, -view.id());
             }
             case CatalogChange.KeepView(long id, int version) -> {
@@ -417,7 +250,7 @@ final class CatalogEdit {
                 }
             }
             case CatalogChange.ReplaceView(ViewDef view) -> {
-                requireTables(view);
+                tables.requireFor(view);
                 sinks.requireColumns(view);
                 next.replacements.request(view, next.version());
                 changed.add(view.relation());
@@ -426,19 +259,13 @@ final class CatalogEdit {
             case CatalogChange.PrepareViews _ -> next.replacements.prepare(next.version());
             case CatalogChange.WithdrawViews(long id, SqlError reason) -> next.replacements.withdraw(id, reason);
             case CatalogChange.SwitchAtOnce _ -> switchesAtOnce = true;
-            case CatalogChange.AbandonDrafts(long id, SqlError reason) -> next.replacements.abandon(id, reason);
+            case CatalogChange.AbandonDrafts(long id, SqlError reason) ->
+                new Abandonment(next.views, next.replacements).abandon(id, reason);
             case CatalogChange.CloseViews(List<Long> drafts) -> next.replacements.close(List.of(drafts));
             case CatalogChange.CloseSwitches(List<List<Long>> switches) -> next.replacements.close(switches);
             case CatalogChange.SwitchViews change -> next.replacements.complete(change, this::raiseVersion);
             case CatalogChange.ForgetRetired(long id) -> next.replacements.forget(id);
         }
-    }
-
-    private void drop(TableDef table) {
-        refuseIfRead(table.id(), "table " + table.qualifiedName());
-        next.replacements.forgetReadersOf(table.id());
-        changed.add(next.relationOf(table));
-        next.remove(table);
     }
 
     private void drop(ViewDef view) {
@@ -491,35 +318,13 @@ final class CatalogEdit {
         }
     }
 
-    private void requireTables(ViewDef view) {
-        for (Plan.TableScan scan : view.plan().find(Plan.TableScan.class)) {
-            TableDef bound = scan.table();
-            for (int place : next.table(bound.id())
-                    .orElseThrow(() -> missing(bound.qualifiedName()))
-                    .dropped()) {
-                if (ColumnUse.reads(view.guardedPlan(), bound.id(), place)) {
-                    throw new SqlException(SqlState.UNDEFINED_COLUMN, describe(bound, place) + " has been dropped");
-                }
-            }
-        }
-        if (new FollowedTables(next).isStale(view.guardedPlan())) {
-            throw new SqlException(
-                    SqlState.UNDEFINED_COLUMN,
-                    "a table of materialized view " + view.name() + " has been altered meanwhile");
-        }
-    }
-
-    private static String describe(TableDef table, int place) {
-        return "column " + table.columns().get(place).name() + " of table " + table.qualifiedName();
-    }
-
-    private void refuseIfRead(long id, String what) {
+    void refuseIfRead(long id, String what) {
         refuseIfAny(next.views.readersOf(id), what);
         refuseIfAny(next.replacements.requestsReading(id), what);
     }
 
     /** A definition that is switching can't be given up, and is about to be one that a cascade drops. */
-    private void refuseIfAny(Collection<ViewDef> dependents, String what) {
+    void refuseIfAny(Collection<ViewDef> dependents, String what) {
         if (!dependents.isEmpty()) {
             ViewDef first = dependents.iterator().next();
             boolean isSwitching = next.replacements.isPending(first.id())

@@ -2,15 +2,12 @@ package io.freshet.catalog;
 
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlError;
-import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.codec.Tag;
-import io.freshet.plan.Plan;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,10 +40,7 @@ import org.jspecify.annotations.Nullable;
  * closes its switch in the very change that commits it. To spare readers the fill, it first <em>prepares</em> the same requests:
  * their drafts are computed, but never close, and the commit takes them over.
  *
- * <p>A switch has the requests of one transaction at most: see {@link ViewLocks}.
- *
- * <p>A view whose table is being copied afresh would go wrong with its next step, and its draft can't be filled yet. So it is
- * <em>frozen</em> until its switch: the stores go on showing it, and take no more steps of it.
+ * <p>A switch has the requests of one transaction at most: see {@link ViewLocks}. For those of none, see {@link ForcedSwitches}.
  */
 public final class Replacements {
     /** How requests end that their gateway gives up, or that can't do without one that is given up. */
@@ -58,12 +52,12 @@ public final class Replacements {
     private static final int KEPT_ENDINGS = 256;
 
     private final ViewNames named;
-    private final List<Request> requests = new ArrayList<>();
-    private final SortedSet<Long> frozen = new TreeSet<>();
-    private final SortedSet<Long> closing = new TreeSet<>();
+    final List<Request> requests = new ArrayList<>();
+    final SortedSet<Long> frozen = new TreeSet<>();
+    final SortedSet<Long> closing = new TreeSet<>();
     private final List<Ending> endings = new ArrayList<>();
     private final RetiredViews retired = new RetiredViews();
-    private ViewNames drafts = new ViewNames(List.of());
+    ViewNames drafts = new ViewNames(List.of());
 
     /**
      * A definition that was asked for. Those of one {@code batch} came from one transaction. A renewal is a batch of its own.
@@ -228,30 +222,7 @@ public final class Replacements {
 
     /** The drafts, in sets that must take their names together: they read each other, as they will be or as they are, or were asked for together. */
     public List<List<ViewDef>> switches() {
-        Map<Long, Long> batches = new HashMap<>();
-        requests.forEach(request -> batches.putIfAbsent(request.view.relation(), request.batch));
-        Map<Long, Long> firstOfBatch = new HashMap<>();
-        // Each draft points toward the one that stands for its set.
-        Map<Long, Long> parents = new HashMap<>();
-        drafts().forEach(draft -> parents.put(draft.id(), draft.id()));
-        for (ViewDef draft : drafts()) {
-            Set<Long> linked = draft.plan().scannedIds();
-            // Or the definition that it replaces would go on over an input that has been retired.
-            for (Plan.ViewScan scan : named.require(draft.scan()).plan().find(Plan.ViewScan.class)) {
-                Optional.ofNullable(drafts.ofRelation(scan.relation())).ifPresent(input -> linked.add(input.id()));
-            }
-            Long batch = batches.get(draft.relation());
-            if (batch != null) {
-                linked.add(firstOfBatch.computeIfAbsent(batch, _ -> draft.id()));
-            }
-            linked.stream()
-                    .filter(parents::containsKey)
-                    .forEach(other -> parents.put(root(parents, draft.id()), root(parents, other)));
-        }
-        Map<Long, List<ViewDef>> switches = new LinkedHashMap<>();
-        drafts().forEach(draft -> switches.computeIfAbsent(root(parents, draft.id()), _ -> new ArrayList<>())
-                .add(draft));
-        return List.copyOf(switches.values());
+        return Switches.of(named, drafts, requests);
     }
 
     /** The switches that any of these requests is pending in. */
@@ -273,7 +244,7 @@ public final class Replacements {
         return own.stream().filter(request -> isPending(request.id())).toList();
     }
 
-    private static Set<Long> relationsOf(List<ViewDef> views) {
+    static Set<Long> relationsOf(List<ViewDef> views) {
         return views.stream().map(ViewDef::relation).collect(Collectors.toCollection(HashSet::new));
     }
 
@@ -313,98 +284,17 @@ public final class Replacements {
         }
     }
 
-    /**
-     * Freezes the views that these definitions replace, or starts to close them at once, since they would be wrong from now on. Whatever
-     * else was being replaced is given up, if the change concerns it.
-     *
-     * @param change its definitions include one for each view that is frozen, if there are any
-     */
-    void force(String source, CatalogChange.FollowTables change, long batch, FollowedTables tables) {
-        Predicate<ViewDef> awaitsCopy = tables::awaitsCopy;
-        List<ViewDef> views =
-                change.views().stream().map(CatalogChange.Replanned::view).toList();
-        boolean freezes = change.lost() != null;
-        Set<Long> entangled = entangledWith(views);
-        Predicate<ViewDef> isConcerned = change.apart() == null
-                ? view -> view.sources().contains(source)
-                : view -> entangled.contains(view.relation())
-                        || (view.sources().contains(source)
-                                && (tables.isStale(view.plan())
-                                        || tables.isStale(view.guardedPlan())
-                                        || tables.hasOtherConventions(view)));
-        for (List<ViewDef> members : switches()) {
-            if (members.stream().anyMatch(this::replacesFrozen)
-                    ? !views.isEmpty()
-                    : members.stream()
-                            .anyMatch(draft ->
-                                    isConcerned.test(draft) || isConcerned.test(named.require(draft.scan())))) {
-                SqlException conflict = CatalogEdit.changedMeanwhile("source " + source);
-                if (members.stream().anyMatch(this::isClosing)) {
-                    throw conflict;
-                }
-                giveUp(members, conflict.error());
-            }
-        }
-        for (ViewDef view : views) {
-            boolean alone = change.apart() != null && (awaitsCopy.test(view) || replacesFrozen(view));
-            requests.add(newRequest(view, alone ? -view.id() : batch, freezes ? true : null));
-        }
-        drafts = Drafts.derive(named, new ViewNames(requested()), drafts, batch);
-        Set<Long> forced = relationsOf(views);
-        switches().stream()
-                .filter(members -> members.stream().anyMatch(draft -> forced.contains(draft.relation())))
-                .forEach(members -> freezeOrClose(members, view -> freezes && tables.cannotStep(view)));
-    }
-
-    /** The relations whose drafts would share a switch with these definitions: they, their readers, and what any of those reads. */
-    private Set<Long> entangledWith(List<ViewDef> views) {
-        List<ViewDef> all = Stream.of(views, named.all(), drafts())
-                .flatMap(Collection::stream)
-                .toList();
-        Set<Long> above = new HashSet<>(relationsOf(views));
-        for (int size = 0; size < above.size(); ) {
-            size = above.size();
-            all.stream()
-                    .filter(view -> view.scannedRelations().anyMatch(above::contains))
-                    .forEach(view -> above.add(view.relation()));
-        }
-        return Stream.concat(
-                        above.stream(),
-                        all.stream()
-                                .filter(view -> above.contains(view.relation()))
-                                .flatMap(ViewDef::scannedRelations))
-                .collect(Collectors.toSet());
-    }
-
-    private void freezeOrClose(List<ViewDef> members, Predicate<ViewDef> cannotStep) {
-        List<ViewDef> present =
-                members.stream().map(draft -> named.require(draft.scan())).toList();
-        if (members.stream().anyMatch(cannotStep.or(this::replacesFrozen))
-                && Stream.concat(present.stream(), members.stream())
-                        .allMatch(view -> view.failure() == null && view.isOfThisDialect())) {
-            present.forEach(view -> frozen.add(view.id()));
-        } else {
-            members.forEach(draft -> closing.add(draft.id()));
-            present.stream().filter(cannotStep).forEach(view -> frozen.add(view.id()));
-        }
-    }
-
-    /** A table that keeps its id while it is copied gets rows that no logged change accounts for, so nothing may go on stepping over it. */
-    void freezeRetired(Predicate<ViewDef> awaitsCopy) {
-        retired().stream().filter(awaitsCopy).forEach(view -> frozen.add(view.id()));
-    }
-
-    private boolean replacesFrozen(ViewDef draft) {
+    boolean replacesFrozen(ViewDef draft) {
         ViewDef view = named.ofRelation(draft.relation());
         return view != null && isFrozen(view.id());
     }
 
-    private void giveUp(List<ViewDef> members, SqlError reason) {
+    void giveUp(List<ViewDef> members, SqlError reason) {
         members.forEach(draft -> end(request -> request.view.relation() == draft.relation(), reason));
     }
 
     /** The view may have been renamed since it was planned. */
-    private Request newRequest(ViewDef view, long batch, @Nullable Boolean forced) {
+    Request newRequest(ViewDef view, long batch, @Nullable Boolean forced) {
         return new Request(view.renamed(named.require(view.scan()).qualifiedName()), batch, false, forced, null);
     }
 
@@ -457,56 +347,6 @@ public final class Replacements {
                 .filter(request -> request.view.id() == id && request.precedesCommit())
                 .findFirst()
                 .ifPresent(own -> end(request -> request.batch == own.batch, reason));
-    }
-
-    void abandon(long id, SqlError reason) {
-        for (List<ViewDef> members : switches()) {
-            ViewDef meant = members.stream()
-                    .filter(draft -> draft.id() == id
-                            || requestFor(draft)
-                                    .filter(own -> own.view.id() == id)
-                                    .isPresent())
-                    .findFirst()
-                    .orElse(null);
-            if (meant != null && members.stream().anyMatch(this::isInevitable)) {
-                members.forEach(draft -> closing.add(draft.id()));
-            } else if (meant != null) {
-                giveUpCauseOf(meant, reason);
-                if (!canAllFollow()) {
-                    giveUp(members, GIVEN_UP);
-                }
-            }
-        }
-    }
-
-    /** If several batches reach a draft, as renewals do, the last one steps back, and the draft is tried without it. */
-    private void giveUpCauseOf(ViewDef draft, SqlError reason) {
-        Set<Long> reached = new HashSet<>(Set.of(draft.relation()));
-        if (requestFor(draft).isEmpty()) {
-            for (ViewDef each : List.copyOf(drafts()).reversed()) {
-                if (reached.contains(each.relation())) {
-                    each.scannedRelations().forEach(reached::add);
-                }
-            }
-        }
-
-        List<Long> batches = requests.stream()
-                .filter(request -> reached.contains(request.view.relation()))
-                .map(Request::batch)
-                .distinct()
-                .toList();
-        if (!batches.isEmpty()) {
-            end(request -> request.batch == batches.getLast(), batches.size() == 1 ? reason : GIVEN_UP);
-        }
-    }
-
-    private boolean canAllFollow() {
-        try {
-            var _ = Drafts.derive(named, new ViewNames(requested()), drafts, 0);
-            return true;
-        } catch (SqlException _) {
-            return false;
-        }
     }
 
     /** Closes those of these sets of drafts that are one whole switch. One that is being prepared is only noted as current. */
@@ -578,6 +418,14 @@ public final class Replacements {
         retired.forgetWithReaders(id);
     }
 
+    ForcedSwitches forced() {
+        return new ForcedSwitches(named, this);
+    }
+
+    void derive(long version) {
+        drafts = Drafts.derive(named, new ViewNames(requested()), drafts, version);
+    }
+
     /** Brings the drafts into line with the requests and the named views, after a batch of changes. */
     void settle(long version) {
         frozen.removeIf(id -> named.withId(id) == null && !isRetired(id));
@@ -585,7 +433,7 @@ public final class Replacements {
             drafts = new ViewNames(List.of());
             return;
         }
-        drafts = Drafts.derive(named, new ViewNames(requested()), drafts, version);
+        derive(version);
         // Clients are waiting for a closing switch, so nothing may make it start again or wait for another fill.
         boolean disturbed = closing.stream().anyMatch(id -> drafts.withId(id) == null)
                 || switches().stream()
@@ -601,32 +449,8 @@ public final class Replacements {
         if (!frozen.isEmpty()) {
             switches().stream()
                     .filter(members -> members.stream().anyMatch(this::replacesFrozen))
-                    .forEach(this::settleFrozen);
+                    .forEach(forced()::settleFrozen);
         }
-    }
-
-    /** Such a switch can't be given up, so no statement's request may join it. A new view that reads a frozen one is frozen too. */
-    private void settleFrozen(List<ViewDef> members) {
-        for (ViewDef draft : members) {
-            if (requestFor(draft).filter(own -> own.forced == null).isPresent()) {
-                throw new SqlException(
-                        SqlState.SERIALIZATION_FAILURE,
-                        "could not serialize access because materialized view " + draft.name()
-                                + " waits for a table to be copied");
-            }
-            frozen.add(named.require(draft.scan()).id());
-        }
-    }
-
-    private static long root(Map<Long, Long> parents, long id) {
-        long root = id;
-        for (long parent = parents.getOrDefault(root, root);
-                parent != root;
-                parent = parents.getOrDefault(root, root)) {
-            parents.put(root, parents.getOrDefault(parent, parent));
-            root = parent;
-        }
-        return root;
     }
 
     private Stream<Request> requestsOf(List<ViewDef> members) {
@@ -634,13 +458,13 @@ public final class Replacements {
         return requests.stream().filter(request -> relations.contains(request.view.relation()));
     }
 
-    private Optional<Request> requestFor(ViewDef draft) {
+    Optional<Request> requestFor(ViewDef draft) {
         return requests.stream()
                 .filter(request -> request.view.relation() == draft.relation())
                 .findFirst();
     }
 
-    private void end(Predicate<Request> which, @Nullable SqlError error) {
+    void end(Predicate<Request> which, @Nullable SqlError error) {
         requests.removeIf(request -> which.test(request) && endings.add(new Ending(request.view.id(), error)));
         endings.subList(0, Math.max(0, endings.size() - KEPT_ENDINGS)).clear();
     }

@@ -206,23 +206,11 @@ public record ViewDef(
 
     /** This definition, as one of the view with this relation and these names. */
     public ViewDef of(long otherRelation, String stored, QualifiedName name) {
-        return new ViewDef(
-                id,
-                stored,
-                sql,
-                columns,
-                plan,
-                sources,
-                otherRelation,
-                since,
-                references,
-                failure,
-                timeZone,
-                dialect,
-                writtenAt,
-                name.equals(new QualifiedName(Catalog.PUBLIC, stored)) ? null : name,
-                wording,
-                needsConsent);
+        ViewCopy copy = new ViewCopy(this);
+        copy.storedName = stored;
+        copy.relation = otherRelation;
+        copy.called = name.equals(new QualifiedName(Catalog.PUBLIC, stored)) ? null : name;
+        return copy.made();
     }
 
     ViewDef renamed(QualifiedName name) {
@@ -309,44 +297,24 @@ public record ViewDef(
     }
 
     public ViewDef withMeanings(List<Reference> meanings) {
-        return new ViewDef(
-                id,
-                storedName,
-                sql,
-                columns,
-                plan,
-                sources,
-                relation,
-                since,
-                meanings,
-                failure,
-                timeZone,
-                dialect,
-                writtenAt,
-                called,
-                wording,
-                needsConsent);
+        ViewCopy copy = new ViewCopy(this);
+        copy.references = meanings;
+        return copy.made();
     }
 
     /** This view, with the id, columns and plan that binding its query again has given. */
     public ViewDef replanned(ViewDef bound, List<Reference> meanings) {
-        return new ViewDef(
-                bound.id,
-                storedName,
-                sql,
-                bound.columns,
-                bound.plan,
-                bound.sources,
-                relation,
-                null,
-                meanings,
-                null,
-                timeZone,
-                bound.dialect,
-                writtenAt,
-                called,
-                bound.wording,
-                needsConsent);
+        ViewCopy copy = new ViewCopy(this);
+        copy.id = bound.id;
+        copy.columns = bound.columns;
+        copy.plan = bound.plan;
+        copy.sources = bound.sources;
+        copy.since = null;
+        copy.references = meanings;
+        copy.failure = null;
+        copy.dialect = bound.dialect;
+        copy.wording = bound.wording;
+        return copy.made();
     }
 
     /** A definition that fails. It keeps its sources, so that a read still waits for the frontier that it asks for. */
@@ -371,43 +339,25 @@ public record ViewDef(
         Plan row = new Plan.Values(
                 types(), List.of(types().stream().<Expr>map(Exprs::nullOf).toList()));
         Plan raising = new Plan.Filter(row, new Expr.Literal(new Datum.Failure(error), SqlType.BOOLEAN));
-        return new ViewDef(
-                newId,
-                storedName,
-                sql,
-                columns,
-                raising,
-                awaited,
-                relation,
-                null,
-                meanings(),
-                reason,
-                timeZone,
-                Integer.toString(ClusterVersion.spoken()),
-                writtenAt,
-                called,
-                wording,
-                needsConsent);
+        ViewCopy copy = new ViewCopy(this);
+        copy.id = newId;
+        copy.plan = raising;
+        copy.sources = awaited;
+        copy.since = null;
+        copy.references = meanings();
+        copy.failure = reason;
+        copy.dialect = Integer.toString(ClusterVersion.spoken());
+        return copy.made();
     }
 
     ViewDef withPlan(long newId, Plan newPlan, List<String> newSources) {
-        return new ViewDef(
-                newId,
-                storedName,
-                sql,
-                columns,
-                newPlan,
-                failure == null ? newSources : sources,
-                relation,
-                null,
-                newPlan.equals(plan) ? references : meanings(),
-                failure,
-                timeZone,
-                dialect,
-                writtenAt,
-                called,
-                wording,
-                needsConsent);
+        ViewCopy copy = new ViewCopy(this);
+        copy.id = newId;
+        copy.plan = newPlan;
+        copy.sources = failure == null ? newSources : sources;
+        copy.since = null;
+        copy.references = newPlan.equals(plan) ? references : meanings();
+        return copy.made();
     }
 
     /** Workers compute a view from the plans of those that it reads, so it is outdated if one of them is. */
@@ -422,23 +372,9 @@ public record ViewDef(
     }
 
     private ViewDef withDialect(@Nullable String other) {
-        return new ViewDef(
-                id,
-                storedName,
-                sql,
-                columns,
-                plan,
-                sources,
-                relation,
-                since,
-                references,
-                failure,
-                timeZone,
-                other,
-                writtenAt,
-                called,
-                wording,
-                needsConsent);
+        ViewCopy copy = new ViewCopy(this);
+        copy.dialect = other;
+        return copy.made();
     }
 
     /** This definition, whose query means the same at that cluster version. */
@@ -470,23 +406,9 @@ public record ViewDef(
     }
 
     ViewDef withSwitch(@Nullable Switch point) {
-        return new ViewDef(
-                id,
-                storedName,
-                sql,
-                columns,
-                plan,
-                sources,
-                relation,
-                point,
-                references,
-                failure,
-                timeZone,
-                dialect,
-                writtenAt,
-                called,
-                wording,
-                needsConsent);
+        ViewCopy copy = new ViewCopy(this);
+        copy.since = point;
+        return copy.made();
     }
 
     /** With the same names and types, and the same ids for their labels. */

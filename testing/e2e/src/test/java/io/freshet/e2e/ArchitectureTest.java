@@ -121,7 +121,7 @@ class ArchitectureTest {
             before.add(named.getFirst());
         }
         assertThat(modules.stream().map(module -> module.substring(0, module.indexOf('/'))))
-                .isSortedAccordingTo(Comparator.comparing(GROUPS::indexOf));
+                .isSortedAccordingTo(Comparator.comparingInt(GROUPS::indexOf));
         assertThat(matches("\\| `(\\w+/\\w+)` \\|", Files.readString(Program.ROOT.resolve("docs/architecture.md"))))
                 .startsWith(modules.stream()
                         .filter(module -> !module.startsWith("testing/"))
@@ -146,7 +146,7 @@ class ArchitectureTest {
                         resideInAPackage("io.freshet.migrate")
                                 .or(
                                         nameMatching(
-                                                ".*\\.(ControllerState|EarlierCommands|Leadership|Replanner|BackupFolder|NewHistory)(\\$.*)?")))
+                                                ".*\\.(ControllerState|EarlierCommands|Leadership|StoredViewBinder|BackupFolder|NewHistory)(\\$.*)?")))
                 .check(PRODUCT);
     }
 

@@ -41,6 +41,7 @@ class ReleasedShapesTest {
     private static final Map<String, String> READ_BY = Map.of(
             "consensus.storage.Ledger$Ballot", "consensus.storage.RaftLog$Ballot",
             "consensus.storage.Ledger$Stored", "consensus.storage.RaftLog$Stored",
+            "controller.ControllerState$Command", "controller.Command",
             "postgres.feed.Ledger", "postgres.feed.TableMapping",
             "cli.backup.BackupFolder$Manifest", "migrate.EarlierManifest",
             "postgres.log.CapturedTables$Preface", "capture.log.CapturedTables$Preface",

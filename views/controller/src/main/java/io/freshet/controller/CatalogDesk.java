@@ -7,8 +7,6 @@ import io.freshet.catalog.Restoration;
 import io.freshet.catalog.ViewLocks;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.consensus.write.Stamp;
-import io.freshet.controller.ControllerState.Command;
-import io.freshet.controller.ControllerState.Effect;
 import io.freshet.controller.protocol.CatalogWrites;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlError;

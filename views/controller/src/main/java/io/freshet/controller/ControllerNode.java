@@ -5,8 +5,6 @@ import io.freshet.consensus.Checkpoint;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.consensus.Restore;
 import io.freshet.consensus.StateMachine;
-import io.freshet.controller.ControllerState.Command;
-import io.freshet.controller.ControllerState.Effect;
 import io.freshet.controller.healing.Offers;
 import io.freshet.controller.moments.VoterClocks;
 import io.freshet.controller.protocol.CatalogWrites;

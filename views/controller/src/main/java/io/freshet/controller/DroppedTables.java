@@ -1,7 +1,6 @@
 package io.freshet.controller;
 
 import io.freshet.catalog.CatalogChange;
-import io.freshet.controller.ControllerState.Command;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;

@@ -5,7 +5,6 @@ import io.freshet.catalog.CatalogChange;
 import io.freshet.catalog.CatalogDelta;
 import io.freshet.catalog.Premise;
 import io.freshet.consensus.write.Stamp;
-import io.freshet.controller.ControllerState.Command;
 import io.freshet.controller.protocol.CatalogWrites;
 import io.freshet.core.SqlException;
 import io.freshet.migrate.EarlierEdit;

@@ -1,7 +1,6 @@
 package io.freshet.controller;
 
 import io.freshet.consensus.Bookmark;
-import io.freshet.controller.ControllerState.Command;
 import io.freshet.controller.placement.Group;
 import io.freshet.core.Frontier;
 import io.freshet.runtime.Env;

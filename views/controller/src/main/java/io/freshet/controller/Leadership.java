@@ -6,8 +6,6 @@ import io.freshet.catalog.SourceDef;
 import io.freshet.catalog.ViewDef;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.consensus.client.WriterLink;
-import io.freshet.controller.ControllerState.Command;
-import io.freshet.controller.ControllerState.Effect;
 import io.freshet.controller.healing.LostNodes;
 import io.freshet.controller.healing.Offers;
 import io.freshet.controller.moments.MomentClock;

@@ -5,7 +5,6 @@ import io.freshet.catalog.CatalogChange;
 import io.freshet.catalog.KeptView;
 import io.freshet.catalog.Replacements;
 import io.freshet.catalog.ViewDef;
-import io.freshet.controller.ControllerState.Command;
 import io.freshet.controller.placement.Group;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;

@@ -7,7 +7,6 @@ import io.freshet.catalog.Catalog;
 import io.freshet.catalog.CatalogChange;
 import io.freshet.catalog.CatalogEntry;
 import io.freshet.catalog.SchemaDef;
-import io.freshet.controller.ControllerState.Command;
 import io.freshet.core.Hashing;
 import io.freshet.core.Versions;
 import io.freshet.core.codec.Codec;

@@ -7,8 +7,6 @@ import io.freshet.catalog.ViewDef;
 import io.freshet.consensus.write.Fate;
 import io.freshet.consensus.write.Stamp;
 import io.freshet.consensus.write.TransactionId;
-import io.freshet.controller.ControllerState.Command;
-import io.freshet.controller.ControllerState.Effect;
 import io.freshet.controller.protocol.CatalogWrites;
 import io.freshet.controller.protocol.ControllerCalls;
 import io.freshet.core.SqlError;

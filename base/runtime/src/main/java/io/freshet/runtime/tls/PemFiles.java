@@ -16,6 +16,8 @@ import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import org.bouncycastle.asn1.ASN1ObjectIdentifier;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.jce.provider.BouncyCastleProvider;
@@ -26,12 +28,27 @@ import org.bouncycastle.openssl.bc.BcPEMDecryptorProvider;
 import org.bouncycastle.pkcs.PKCS8EncryptedPrivateKeyInfo;
 import org.bouncycastle.pkcs.PKCSException;
 import org.bouncycastle.pkcs.jcajce.JcePKCSPBEInputDecryptorProviderBuilder;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the certificates and keys with which Freshet is a client of other servers. */
 public final class PemFiles {
     private static final char[] NO_PASSWORD = {};
 
     private PemFiles() {}
+
+    /** For a client of a server that these authorities certify, or with null the machine's own. It shows a certificate if it has both files. */
+    public static SSLContext clientContext(
+            @Nullable String authorities, @Nullable String certificate, @Nullable String key)
+            throws IOException, GeneralSecurityException {
+        SSLContext made = SSLContext.getInstance("TLS");
+        made.init(
+                certificate == null || key == null ? null : identity(Path.of(certificate), Path.of(key), ""),
+                new TrustManager[] {
+                    authorities == null ? Authorities.ofJdk() : Authorities.in(Path.of(authorities), null)
+                },
+                null);
+        return made;
+    }
 
     /** A client's chain and its key, which the password opens if it is encrypted. */
     public static KeyManager[] identity(Path certificate, Path key, String password)

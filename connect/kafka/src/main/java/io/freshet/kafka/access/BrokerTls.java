@@ -1,11 +1,9 @@
 package io.freshet.kafka.access;
 
 import io.freshet.core.Check;
-import io.freshet.runtime.tls.Authorities;
 import io.freshet.runtime.tls.PemFiles;
 import java.io.IOException;
 import java.nio.file.InvalidPathException;
-import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.util.Map;
@@ -13,7 +11,6 @@ import java.util.Set;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
-import javax.net.ssl.TrustManager;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.security.auth.SslEngineFactory;
 import org.jspecify.annotations.Nullable;
@@ -25,16 +22,7 @@ public final class BrokerTls implements SslEngineFactory {
     /** For a server that these authorities certify, or with null the machine's own. */
     static SSLContext contextOf(@Nullable String authorities, @Nullable String certificate, @Nullable String key) {
         try {
-            SSLContext made = SSLContext.getInstance("TLS");
-            made.init(
-                    certificate == null || key == null
-                            ? null
-                            : PemFiles.identity(Path.of(certificate), Path.of(key), ""),
-                    new TrustManager[] {
-                        authorities == null ? Authorities.ofJdk() : Authorities.in(Path.of(authorities), null)
-                    },
-                    null);
-            return made;
+            return PemFiles.clientContext(authorities, certificate, key);
         } catch (IOException | GeneralSecurityException | InvalidPathException e) {
             throw new InvalidConfigurationException(e.getMessage());
         }

@@ -8,19 +8,16 @@ import com.github.shyiko.mysql.binlog.network.protocol.command.SSLRequestCommand
 import io.freshet.catalog.ServerUrl;
 import io.freshet.connect.api.SealedPasswords;
 import io.freshet.runtime.config.ClusterConfig;
-import io.freshet.runtime.tls.Authorities;
 import io.freshet.runtime.tls.PemFiles;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.InvalidPathException;
-import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.Map;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
-import javax.net.ssl.TrustManager;
 
 /** The start of a connection: TLS and the password. */
 final class Login {
@@ -61,19 +58,9 @@ final class Login {
 
     private static SSLSocket secure(Socket plain, ServerUrl server) throws IOException {
         Map<String, String> given = server.parameters();
-        String authorities = given.get(Urls.AUTHORITIES);
-        String certificate = given.get(Urls.CERTIFICATE);
-        String key = given.get(Urls.KEY);
         try {
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(
-                    certificate == null || key == null
-                            ? null
-                            : PemFiles.identity(Path.of(certificate), Path.of(key), ""),
-                    new TrustManager[] {
-                        authorities == null ? Authorities.ofJdk() : Authorities.in(Path.of(authorities), null)
-                    },
-                    null);
+            SSLContext context = PemFiles.clientContext(
+                    given.get(Urls.AUTHORITIES), given.get(Urls.CERTIFICATE), given.get(Urls.KEY));
             SSLSocket secure =
                     (SSLSocket) context.getSocketFactory().createSocket(plain, server.host(), server.port(), true);
             if (given.getOrDefault(Urls.MODE, Urls.VERIFY_FULL).equals(Urls.VERIFY_FULL)) {

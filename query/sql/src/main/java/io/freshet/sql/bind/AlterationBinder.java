@@ -95,7 +95,7 @@ final class AlterationBinder {
         if (table.columns().size() >= Parser.MAX_COLUMNS) {
             throw Parser.tooManyColumns("a table");
         }
-        ColumnDef column = definitions.column(add.column(), false);
+        ColumnDef column = new TableBinder(context).column(add.column(), false);
         Bindings now = new Bindings(List.of(), context.environment.nowMicros());
         return table.withColumn(
                 column,
@@ -112,7 +112,8 @@ final class AlterationBinder {
         if (Serial.isDefault(column.defaultValue())) {
             throw SqlException.unsupported("changing the default of a serial column");
         }
-        return table.withDefault(place, definitions.defaultValue(set.value(), column.type(), column.name()));
+        return table.withDefault(
+                place, new TableBinder(context).defaultValue(set.value(), column.type(), column.name()));
     }
 
     private static TableDef addKey(TableDef table, Statement.PrimaryKey key) {

@@ -9,25 +9,17 @@ import io.freshet.catalog.SourceDef;
 import io.freshet.catalog.ViewDef;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.expr.SqlType;
-import io.freshet.migrate.LostMeanings;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.ColumnUse;
 import io.freshet.plan.Plan;
 import io.freshet.plan.TableDef;
-import io.freshet.sql.bound.Environment;
-import io.freshet.sql.bound.SystemObjects;
 import io.freshet.sql.rel.Lists;
-import io.freshet.sql.syntax.Parser;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
@@ -50,14 +42,10 @@ public final class Replanner {
     private final String trouble;
     private final Consumer<ViewDef> check;
     private final LongSupplier newIds;
+    private final StoredViewBinder binder;
     private final Map<Long, ViewDef> next = new LinkedHashMap<>();
     private final Set<Long> planning = new HashSet<>();
 
-    /** The new definitions that would order by a column that is gone. That must not decide between the readings of a view. */
-    private final Map<Long, SqlException> lostOrders = new HashMap<>();
-
-    private Set<Long> lost = Set.of();
-    private BiPredicate<Long, String> shows = (_, _) -> true;
     private UnaryOperator<ViewDef> mend = UnaryOperator.identity();
 
     /**
@@ -68,6 +56,7 @@ public final class Replanner {
             Catalog catalog, Predicate<ViewDef> isDue, String trouble, Consumer<ViewDef> check, LongSupplier newIds) {
         this.catalog = catalog;
         this.isDue = isDue;
+        this.binder = new StoredViewBinder(catalog, trouble, check, newIds, this::nextOf);
         this.trouble = trouble;
         this.check = check;
         this.newIds = newIds;
@@ -129,7 +118,7 @@ public final class Replanner {
             return List.of();
         }
         Replanner replanner = new Replanner(catalog, isFrozen.or(isStale), FOR_UPSTREAM, _ -> {}, newIds);
-        replanner.lost = lost;
+        replanner.binder.lost = lost;
         return replanner.changesTo(catalog.views());
     }
 
@@ -241,7 +230,7 @@ public final class Replanner {
 
     /** A reader that would get other columns itself is left to the catalog, which refuses that. */
     private Optional<ViewDef> following(ViewDef reader, ViewDef input) {
-        ViewDef planned = plan(reader);
+        ViewDef planned = binder.plan(reader);
         if (planned.failure() != null) {
             throw new SqlException(
                     SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
@@ -252,7 +241,7 @@ public final class Replanner {
 
     /** The view planned again, if that changes its plan and nothing else. It fails if new columns give it a meaning that can't be planned. */
     private Optional<ViewDef> withOtherRows(ViewDef view) {
-        return Optional.of(plan(view))
+        return Optional.of(binder.plan(view))
                 .filter(planned -> (planned.failure() == null || seesNewColumns(view))
                         && planned.columns().equals(view.columns())
                         && !planned.plan().equals(view.plan())
@@ -265,8 +254,8 @@ public final class Replanner {
     private boolean seesNewColumns(ViewDef view) {
         Replanner blind = new Replanner(catalog, isDue, trouble, check, newIds);
         blind.next.putAll(next);
-        blind.shows = new QuotedBodies(catalog).knownTo(view);
-        return !blind.plan(view).plan().equals(plan(view).plan());
+        blind.binder.shows = new QuotedBodies(catalog).knownTo(view);
+        return !blind.binder.plan(view).plan().equals(binder.plan(view).plan());
     }
 
     private List<CatalogChange.Replanned> changesTo(Collection<ViewDef> views) {
@@ -283,7 +272,7 @@ public final class Replanner {
                 throw new SqlException(SqlState.INVALID_OBJECT_DEFINITION, "it would depend on itself");
             }
             try {
-                next.put(view.id(), needsPlanning(view) ? plan(mend.apply(lastPlanned(view))) : view);
+                next.put(view.id(), needsPlanning(view) ? binder.plan(mend.apply(lastPlanned(view))) : view);
             } finally {
                 planning.remove(view.id());
             }
@@ -310,105 +299,5 @@ public final class Replanner {
                     || !ColumnDef.labelIds(coming.types()).equals(ColumnDef.labelIds(input.types()));
         }
         return inputChanged || isDue.test(view);
-    }
-
-    private ViewDef plan(ViewDef view) {
-        try {
-            view.meanings().forEach(reference -> References.checkKnown(view.without(reference, lost)));
-            ViewDef chosen = LostMeanings.choose(view, definitionsOf(view));
-            SqlException lostOrder = lostOrders.get(chosen.id());
-            if (lostOrder != null) {
-                throw lostOrder;
-            }
-            return chosen;
-        } catch (RuntimeException e) {
-            // Whatever is wrong with one view must not stop its source.
-            String reason = "materialized view " + view.name() + " " + trouble + ": "
-                    + (e instanceof SqlException ? e.getMessage() : e);
-            return reason.equals(view.failure()) && view.isOfThisDialect()
-                    ? view
-                    : view.withMeanings(Lists.map(
-                                    KnownEnums.withLastNames(view),
-                                    reference -> LostMeanings.withoutPlan(view, view.without(reference, lost))))
-                            .failed(newIds.getAsLong(), reason);
-        }
-    }
-
-    /** As a last resort, the subqueries that can't be bound are guessed at. That counts only if it gives the very plan that is stored. */
-    private List<ViewDef> definitionsOf(ViewDef view) {
-        try {
-            return byEachReading(view, _ -> {});
-        } catch (SqlException refusal) {
-            for (SqlType type : DeadBranches.guessesFor(view)) {
-                try {
-                    return byEachReading(view, branches -> branches.guess(type));
-                } catch (RuntimeException _) {
-                    // The next type may be the one that it had.
-                }
-            }
-            throw refusal;
-        }
-    }
-
-    /** Fails only if no reading of its names will do. */
-    private List<ViewDef> byEachReading(ViewDef view, Consumer<DeadBranches> leniency) {
-        Environment environment = new Environment(catalog, SystemObjects.NONE, newIds)
-                .inZone(view.timeZone())
-                .at(Objects.requireNonNullElse(view.writtenAt(), 0L));
-        List<ViewDef> bound = new ArrayList<>();
-        List<SqlException> refusals = new ArrayList<>();
-        for (List<Reference> reading : LostMeanings.readings(view)) {
-            try {
-                List<Reference> meanings = new KnownEnums(catalog)
-                        .withPresentIds(
-                                References.toldApart(reading, view.plan(), catalog),
-                                view.plan(),
-                                view.sources(),
-                                this::nextOf);
-                Databases databases = new Databases(catalog, KnownEnums.in(meanings));
-                Inlining inlining = new Inlining(environment.role(), false);
-                inlining.shows = shows;
-                bound.add(Context.bind(environment, List.of(), 0, databases, inlining, context -> {
-                    leniency.accept(context.deadBranches);
-                    return bind(view, meanings, context, leniency);
-                }));
-            } catch (SqlException e) {
-                refusals.add(e);
-            }
-        }
-        if (bound.isEmpty()) {
-            throw refusals.getFirst();
-        }
-        return bound;
-    }
-
-    private ViewDef bind(ViewDef view, List<Reference> meanings, Context context, Consumer<DeadBranches> leniency) {
-        References references = new References(context, meanings, this::nextOf, References.Purpose.REPLANNING);
-        ViewDef bound = define(view, references, context);
-        context.deadBranches.requireNoneMissedBy(bound.plan(), view.plan());
-        references.requireNoneMissedBy(bound.plan());
-        check.accept(bound);
-        if (references.lacksColumns() && !bound.plan().find(Plan.Window.class).isEmpty()) {
-            Databases databases = new Databases(catalog, KnownEnums.in(meanings));
-            Context.bind(context.environment, List.of(), 0, databases, context.inlining, again -> {
-                        leniency.accept(again.deadBranches);
-                        References trial = new References(again, meanings, this::nextOf, References.Purpose.TRIAL);
-                        return trial.orderedByAbsent(define(view, trial, again).plan());
-                    })
-                    .ifPresent(error -> lostOrders.put(bound.id(), error));
-        }
-        return view.replanned(bound, KnownEnums.withCasts(references.current(), context.databases.namedEnums()));
-    }
-
-    private static ViewDef define(ViewDef view, References references, Context context) {
-        context.references = references;
-        context.text = new BoundText(view.words());
-        return new DefinitionBinder(context)
-                .query(
-                        Parser.parseStored(view.sql()).query(),
-                        view.sql(),
-                        Lists.map(view.columns(), ColumnDef::name),
-                        context.catalog().rights().ownerOf(view.relation()))
-                .of(view.relation(), view.storedName(), view.qualifiedName());
     }
 }

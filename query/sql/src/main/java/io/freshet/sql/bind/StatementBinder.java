@@ -75,7 +75,7 @@ public final class StatementBinder {
             case Statement.Update u -> new ChangeBinder(context, u.with(), u.table(), u.from()).update(u);
             case Statement.Delete d -> new ChangeBinder(context, d.with(), d.table(), d.using()).delete(d);
             case Statement.Truncate(List<Name> tables, boolean restarts) -> truncate(tables, restarts);
-            case Statement.CreateTable create -> new DefinitionBinder(context).createTable(create);
+            case Statement.CreateTable create -> new TableBinder(context).createTable(create);
             case Statement.CreateRollup create -> new RollupBinder(context).create(create);
             case Statement.AlterTable alter -> new AlterationBinder(context).bind(alter);
             case Statement.CreateView create -> new DefinitionBinder(context).createView(create);

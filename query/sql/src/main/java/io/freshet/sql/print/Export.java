@@ -11,7 +11,6 @@ import io.freshet.catalog.InlinedDef;
 import io.freshet.catalog.ObjectKind;
 import io.freshet.catalog.Property;
 import io.freshet.catalog.QualifiedName;
-import io.freshet.catalog.ServerUrl;
 import io.freshet.catalog.SinkDef;
 import io.freshet.catalog.SourceDef;
 import io.freshet.catalog.SourceOption;
@@ -22,8 +21,6 @@ import io.freshet.catalog.access.RoleDef;
 import io.freshet.catalog.access.Roles;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.expr.ExprText;
-import io.freshet.expr.Serial;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.function.Identifiers;
 import io.freshet.plan.ColumnDef;
@@ -32,8 +29,6 @@ import io.freshet.plan.TableDef;
 import io.freshet.sql.bind.StoredQuery;
 import io.freshet.sql.bound.SystemObjects;
 import io.freshet.sql.rel.Lists;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -133,7 +128,7 @@ public final class Export {
                 .forEach(export::write);
         postponed.forEach(function -> export.add("ALTER FUNCTION "
                 + catalog.inlined(function.id()).orElseThrow().name().quoted()
-                + list(Lists.map(function.signature(), SqlType::toSql)) + " RENAME TO "
+                + Clauses.list(Lists.map(function.signature(), SqlType::toSql)) + " RENAME TO "
                 + Identifiers.quote(function.name().name())));
         return new Script(export.statements, export.failures);
     }
@@ -203,20 +198,20 @@ public final class Export {
                 .flatMap(option -> Stream.ofNullable(
                                 switch (option) {
                                     case SourceOption.Text text -> text.value();
-                                    case SourceOption.Server server -> url(source.kind(), server.url());
+                                    case SourceOption.Server server -> Clauses.url(source.kind(), server.url());
                                     case SourceOption.Secret _ -> null;
                                 })
                         .map(value -> option.name() + " " + Identifiers.literal(value)))
                 .toList();
         add("CREATE SOURCE " + Identifiers.quote(source.name()) + " FROM "
-                + source.kind().toUpperCase(Locale.ROOT) + " " + list(options));
+                + source.kind().toUpperCase(Locale.ROOT) + " " + Clauses.list(options));
     }
 
     private void write(SinkDef sink) {
         List<String> options = new ArrayList<>();
         String kind = switch (sink.destination()) {
             case SinkDef.Table table -> {
-                options.add("url " + Identifiers.literal(url("postgres", table.server())));
+                options.add("url " + Identifiers.literal(Clauses.url("postgres", table.server())));
                 options.add("table " + Identifiers.literal(table.quoted()));
                 yield "POSTGRES";
             }
@@ -228,25 +223,25 @@ public final class Export {
                 yield "KAFKA";
             }
         };
-        options.add("key " + list(Lists.map(sink.key(), Identifiers::quote)));
+        options.add("key " + Clauses.list(Lists.map(sink.key(), Identifiers::quote)));
         add("CREATE SINK " + Identifiers.quote(sink.name()) + " FROM "
-                + catalog.object(sink.relation()).orElseThrow().quoted() + " INTO " + kind + " " + list(options)
+                + catalog.object(sink.relation()).orElseThrow().quoted() + " INTO " + kind + " " + Clauses.list(options)
                 + (sink.isStopped() ? " STOPPED" : ""));
     }
 
     private void write(TableDef table) {
-        List<String> parts = new ArrayList<>(Lists.map(table.visibleColumns(), Export::column));
+        List<String> parts = new ArrayList<>(Lists.map(table.visibleColumns(), Clauses::column));
         if (!table.primaryKey().isEmpty()) {
             parts.add((table.keyName() == null ? "" : "CONSTRAINT " + Identifiers.quote(table.keyName()) + " ")
                     + "PRIMARY KEY "
-                    + list(Lists.map(
+                    + Clauses.list(Lists.map(
                             table.primaryKey(),
                             place ->
                                     Identifiers.quote(table.columns().get(place).name()))));
         }
         Declaration declared = table.declaration();
-        add("CREATE TABLE " + new QualifiedName(table.source(), table.name()).quoted() + " " + list(parts)
-                + with(declared == null ? Map.of() : declared.options()));
+        add("CREATE TABLE " + new QualifiedName(table.source(), table.name()).quoted() + " " + Clauses.list(parts)
+                + Clauses.with(declared == null ? Map.of() : declared.options()));
         write(catalog.indexesOf(table), new QualifiedName(table.source(), table.name()));
     }
 
@@ -266,13 +261,13 @@ public final class Export {
     private void writeExpiry(TableDef table) {
         Property.Expiry.of(table.relation(), catalog)
                 .ifPresent(expiry -> add("ALTER TABLE " + new QualifiedName(table.source(), table.name()).quoted()
-                        + " SET " + options(expiry.options(table))));
+                        + " SET " + Clauses.options(expiry.options(table))));
     }
 
     private void write(ViewDef view) {
         useZone(view.timeZone());
         add("CREATE MATERIALIZED VIEW " + view.qualifiedName().quoted()
-                + with(
+                + Clauses.with(
                         DeclaredTables.areJoinedIn(catalog, view.sources())
                                 ? Map.of("consistency", DeclaredTables.CAUSAL)
                                 : Map.of())
@@ -284,7 +279,7 @@ public final class Export {
     private void write(List<IndexDef> indexes, QualifiedName relation) {
         for (IndexDef index : indexes) {
             add("CREATE INDEX " + Identifiers.quote(index.name()) + " ON " + relation.quoted() + " "
-                    + list(Lists.map(index.keys(), IndexDef.Key::toSql)));
+                    + Clauses.list(Lists.map(index.keys(), IndexDef.Key::toSql)));
         }
     }
 
@@ -308,7 +303,7 @@ public final class Export {
         CatalogObject object = catalog.object(property.object()).orElseThrow();
         String target = object.kind().keywords() + " " + object.quoted()
                 + (catalog.inlined(object.id()).orElse(null) instanceof InlinedDef.Function function
-                        ? list(Lists.map(function.signature(), SqlType::toSql))
+                        ? Clauses.list(Lists.map(function.signature(), SqlType::toSql))
                         : "");
         switch (property) {
             case Property.Owner owner
@@ -359,48 +354,5 @@ public final class Export {
         return id == Roles.PUBLIC.id()
                 ? "PUBLIC"
                 : Identifiers.quote(catalog.roles().find(id).orElseThrow().name());
-    }
-
-    private static String column(ColumnDef column) {
-        SqlType type = column.type();
-        if (Serial.isDefault(column.defaultValue())) {
-            return Identifiers.quote(column.name()) + " "
-                    + type.kind().catalogName().replace("int", "serial");
-        }
-        return Identifiers.quote(column.name()) + " " + type.toSql()
-                + (type.scalar().collated() == null
-                        ? ""
-                        : " COLLATE " + Identifiers.quote(type.collation().name()))
-                + (column.notNull() ? " NOT NULL" : "")
-                + (column.defaultValue() == null ? "" : " DEFAULT (" + ExprText.exact(column.defaultValue()) + ")");
-    }
-
-    private static String url(String scheme, ServerUrl server) {
-        List<String> parameters = new TreeMap<>(server.parameters())
-                .entrySet().stream()
-                        .filter(each -> !ServerUrl.isSealed(each.getKey()))
-                        .map(each -> each.getKey() + "=" + encode(each.getValue()))
-                        .toList();
-        return scheme + "://" + encode(server.user()) + "@" + server + "/" + encode(server.database())
-                + (parameters.isEmpty() ? "" : "?" + String.join("&", parameters));
-    }
-
-    private static String encode(String part) {
-        return URLEncoder.encode(part, StandardCharsets.UTF_8).replace("+", "%20");
-    }
-
-    private static String with(Map<String, String> options) {
-        return options.isEmpty() ? "" : " WITH " + options(options);
-    }
-
-    private static String options(Map<String, String> options) {
-        return list(new TreeMap<>(options)
-                .entrySet().stream()
-                        .map(each -> each.getKey() + " = " + Identifiers.literal(each.getValue()))
-                        .toList());
-    }
-
-    private static String list(List<String> items) {
-        return "(" + String.join(", ", items) + ")";
     }
 }

@@ -9,9 +9,7 @@ import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.cluster.Poll;
 import io.freshet.cli.status.Admin;
 import io.freshet.controller.client.ControllerClient;
-import io.freshet.controller.load.RunLoad;
 import io.freshet.core.Versions;
-import io.freshet.runtime.admin.Build;
 import io.freshet.runtime.config.Blueprint;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.Membership;
@@ -20,14 +18,12 @@ import io.freshet.runtime.config.Role;
 import io.freshet.runtime.config.ShardMap;
 import io.freshet.runtime.real.Durably;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -43,9 +39,6 @@ public final class Steering implements AutoCloseable {
     private static final Duration LIMIT = Duration.ofHours(1);
 
     private static final Duration REMINDER = Duration.ofSeconds(10);
-
-    /** Clients that come straight back can't hold a restart up for more rounds than this. */
-    private static final int MOST_ROUNDS = 30;
 
     private final ClusterFolder folder;
     private final Admin admin;
@@ -183,37 +176,7 @@ public final class Steering implements AutoCloseable {
      * @param before is told of each node just before it ends
      */
     public void restartAll(@Nullable Integer machinesAtOnce, Consumer<NodeSpec> before) throws IOException {
-        ClusterConfig config = refresh();
-        controller.refreshCatalog().join();
-        List<String> behind = viewsBefore(Versions.OF_THIS_BUILD.oldest());
-        require(
-                behind.isEmpty(),
-                "the last upgrade has yet to replace " + describe(behind)
-                        + ": finish it with that release's versions --raise");
-        int machines =
-                (int) config.nodes().stream().map(NodeSpec::machine).distinct().count();
-        RestartOrder order =
-                new RestartOrder(config, Objects.requireNonNullElse(machinesAtOnce, Math.ceilDiv(machines, 10)));
-        while (!order.isDone()) {
-            List<NodeSpec> batch = awaitBatch(order);
-            List<String> names = batch.stream().map(NodeSpec::name).toList();
-            List<String> gateways = batch.stream()
-                    .filter(node -> node.role() == Role.GATEWAY)
-                    .map(NodeSpec::name)
-                    .toList();
-            if (!names.isEmpty()) {
-                progress.accept(
-                        "Restarting " + describe(names) + "; " + order.left().size() + " to go");
-                batch.forEach(before);
-                relieve(gateways);
-                restart(names);
-            }
-            // Half the clients also warm a gateway's code, before it has to take them all.
-            if (!gateways.isEmpty()) {
-                spreadClients();
-            }
-        }
-        await(() -> unsettled(controller).map(view -> "the standby of " + view.name()));
+        new RollingRestart(this, cluster, admin, progress).run(machinesAtOnce, before);
     }
 
     /** A view that has yet to get its standby, and can. */
@@ -285,111 +248,8 @@ public final class Steering implements AutoCloseable {
         await(() -> standIns.obstacleTo(leaving));
     }
 
-    /** The batch is picked afresh for as long as it must wait, since a stand-in can fail meanwhile. */
-    private List<NodeSpec> awaitBatch(RestartOrder order) {
-        StandIns standIns = new StandIns(admin);
-        List<NodeSpec> batch = new ArrayList<>();
-        await(() -> {
-            batch.clear();
-            batch.addAll(order.next(admin.config(), standIns::areReady, this::leads, runs()));
-            return batch.isEmpty() && !order.isDone()
-                    ? Optional.of("stand-ins for " + describe(order.left()))
-                    : standIns.obstacleTo(batch.stream().map(NodeSpec::name).toList());
-        });
-        order.take(batch);
-        return batch;
-    }
-
-    private void restart(List<String> names) throws IOException {
-        Map<String, Long> earlier = admin.client().starts(names);
-        // The others are left to whatever has started them, which knows their folders.
-        List<String> ending = new ArrayList<>(admin.config().layout() == null ? cluster.startedHere(names) : List.of());
-        admin.client().restart(names);
-        if (!ending.isEmpty()) {
-            Poll.until(() -> ending.removeIf(this::startIfEnded) && ending.isEmpty(), REMINDER.multipliedBy(2));
-            cluster.processes().kill(ending);
-            cluster.with(admin.config()).startStopped(ending);
-        }
-        awaitReady(names, earlier);
-        Builds.of(admin, names).requireReleaseOf(Build.of(admin.env()));
-    }
-
-    private boolean startIfEnded(String node) {
-        if (cluster.processes().find(node).isPresent()) {
-            return false;
-        }
-        try {
-            cluster.with(admin.config()).startStopped(List.of(node));
-            return true;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    /** The last round is left to the gateways themselves, as they end. */
-    private void relieve(List<String> leaving) {
-        if (!leaving.isEmpty()) {
-            moveClients(leaving, 0, false);
-            awaitReady(
-                    gateways().stream().filter(name -> !leaving.contains(name)).toList(), Map.of());
-            awaitStandIns(leaving);
-        }
-    }
-
-    /** Clients that go to the next gateway in their list have all ended up on one. Each round moves its surplus on. */
-    private void spreadClients() {
-        for (int turn = 1; turn < gateways().size(); turn++) {
-            Map<String, Integer> clients = clients();
-            List<String> crowded = ClientMoves.crowded(clients);
-            if (crowded.isEmpty()) {
-                return;
-            }
-            progress.accept("Spreading the clients of " + describe(crowded));
-            moveClients(crowded, ClientMoves.evenShare(clients), true);
-        }
-    }
-
-    /** Has these gateways let clients go, a round at a time, until each has {@code goal} or is one round from it. */
-    private void moveClients(List<String> givers, int goal, boolean toTheEnd) {
-        for (int round = 0; round < MOST_ROUNDS; round++) {
-            Map<String, Integer> kept = ClientMoves.nextRound(clients(), givers, goal);
-            boolean isLast = kept.values().stream().allMatch(most -> most == goal);
-            if (toTheEnd || !isLast) {
-                kept.forEach((gateway, most) -> admin.client().keepClients(List.of(gateway), most));
-                awaitReady(givers, Map.of());
-            }
-            if (isLast) {
-                return;
-            }
-        }
-    }
-
-    private Map<String, Integer> clients() {
-        return admin.client().keepClients(gateways(), Integer.MAX_VALUE);
-    }
-
-    private List<String> gateways() {
-        return admin.config().active(Role.GATEWAY).stream().map(NodeSpec::name).toList();
-    }
-
-    private boolean leads(String voter) {
-        return admin.reports(List.of(voter)).values().stream()
-                .anyMatch(report -> report.status().leader());
-    }
-
-    /** The runs that a restart must spare. Nothing is known of them while the controller elects a leader. */
-    private Optional<List<RunLoad>> runs() {
-        return controller
-                .load()
-                .handle((runs, _) -> Optional.ofNullable(runs))
-                .join()
-                .map(runs -> runs.stream()
-                        .filter(run -> !run.views().stream().allMatch(this::isStopped))
-                        .toList());
-    }
-
     /** Such a view has no run to lose, and won't get one by waiting. */
-    private boolean isStopped(long view) {
+    boolean isStopped(long view) {
         return controller.breakage(view) != null;
     }
 
@@ -397,7 +257,7 @@ public final class Steering implements AutoCloseable {
         folder.saveMembership(controller.changeMembership(change).join());
     }
 
-    private List<String> viewsBefore(int version) {
+    List<String> viewsBefore(int version) {
         return controller.catalog().views().stream()
                 .filter(view -> view.version() > 0 && view.version() < version && !isStopped(view.id()))
                 .map(ViewDef::name)
@@ -411,7 +271,7 @@ public final class Steering implements AutoCloseable {
                 .toList();
     }
 
-    private void await(Supplier<Optional<String>> obstacle) {
+    void await(Supplier<Optional<String>> obstacle) {
         for (long waited = 0; !Poll.until(() -> obstacle.get().isEmpty(), REMINDER); waited += REMINDER.toSeconds()) {
             Optional<String> reason = obstacle.get();
             if (reason.isEmpty()) {

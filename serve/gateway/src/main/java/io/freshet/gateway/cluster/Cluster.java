@@ -3,18 +3,14 @@ package io.freshet.gateway.cluster;
 import io.freshet.capture.log.CaptureClient;
 import io.freshet.catalog.Catalog;
 import io.freshet.catalog.FollowedTables;
-import io.freshet.catalog.NameSearch;
-import io.freshet.catalog.Premise;
 import io.freshet.catalog.SourceDef;
 import io.freshet.catalog.ViewDef;
 import io.freshet.connect.api.Connectors;
-import io.freshet.connect.api.Cursor;
 import io.freshet.controller.client.CatalogWriter;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.controller.protocol.Watch;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
-import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
@@ -24,7 +20,6 @@ import io.freshet.gateway.limit.ConnectionLimit;
 import io.freshet.gateway.limit.Pace;
 import io.freshet.gateway.limit.Throttle;
 import io.freshet.gateway.query.FailingRows;
-import io.freshet.gateway.settings.Settings;
 import io.freshet.mirror.Mirror;
 import io.freshet.mirror.ViewRows;
 import io.freshet.runtime.Env;
@@ -36,11 +31,9 @@ import io.freshet.source.SourceWitnesses;
 import io.freshet.source.SourceWriter;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -57,8 +50,6 @@ public final class Cluster {
     private static final Duration START_PATIENCE = Duration.ofSeconds(5);
     private static final Duration START_POLL = Duration.ofMillis(20);
 
-    private static final Duration NAMES_PATIENCE = Duration.ofSeconds(5);
-    private static final Duration NAMES_POLL = Duration.ofMillis(10);
     private static final Duration ROW_COUNTS_KEPT = Duration.ofSeconds(1);
 
     private record RowCounts(Map<Long, Long> byTable, long nanos) {}
@@ -75,6 +66,8 @@ public final class Cluster {
     private final SinkAdmin sinkAdmin;
     private final FailingRows failingRows = new FailingRows(this);
     private final StoppedReads stoppedReads = new StoppedReads(this);
+    private final MinFrontiers minFrontiers = new MinFrontiers(this);
+    private final SettledNames names;
     private final long maxConnections;
     private final History history;
     private final RollReader roll;
@@ -107,6 +100,7 @@ public final class Cluster {
         this.roll = new RollReader(env);
         this.startedAt = env.nanoTime();
         this.controller = controller;
+        this.names = new SettledNames(env, controller);
         this.mirror = mirror;
         this.followed = new FollowedTables(controller.catalog());
         this.meters = meters;
@@ -149,6 +143,14 @@ public final class Cluster {
         return stoppedReads;
     }
 
+    public SettledNames names() {
+        return names;
+    }
+
+    public MinFrontiers minFrontiers() {
+        return minFrontiers;
+    }
+
     public Meters meters() {
         return meters;
     }
@@ -175,77 +177,6 @@ public final class Cluster {
                         : Futures.againAfter(job.sleep(START_POLL)));
     }
 
-    /** Gives a position that has a place of a source's upstream, once its log has that. */
-    public CompletableFuture<Long> positionOf(Job job, SourceDef source, String place) {
-        Predicate<Cursor> hasIt = connectors.of(source).awaited(source, catalog(), place);
-        CompletableFuture<Long> position = job.newWait();
-        capture(source).awaitCursor(hasIt, position);
-        return position;
-    }
-
-    /** Waits until {@link #minFrontier} has the positions of the sets of GTIDs that the session has given for these sources. */
-    public CompletableFuture<Done> findPlaces(Job job, Settings settings, List<String> sources) {
-        return Futures.inTurn(
-                settings.unfoundPlaces().entrySet().stream()
-                        .filter(place -> sources.contains(place.getKey()))
-                        .toList(),
-                place -> positionOf(job, followed(place.getKey()), place.getValue())
-                        .thenAccept(position -> settings.noteFound(place.getKey(), position)));
-    }
-
-    private SourceDef followed(String name) {
-        return catalog()
-                .followed(name)
-                .orElseThrow(() -> new SqlException(
-                        SqlState.INVALID_PARAMETER_VALUE,
-                        "freshet.min_frontier has GTIDs for source \"" + name + "\", which is built in"));
-    }
-
-    /**
-     * Waits for what {@link #minFrontier} must know before these sources are read: where its GTIDs are, and whether a failover has given
-     * its positions to other commits.
-     */
-    public CompletableFuture<Done> checkHistories(Job job, Settings settings, Supplier<List<String>> read) {
-        return settings.unfoundPlaces().isEmpty()
-                ? checkPositions(job, settings, read)
-                : findPlaces(job, settings, read.get()).thenCompose(_ -> checkPositions(job, settings, read));
-    }
-
-    private CompletableFuture<Done> checkPositions(Job job, Settings settings, Supplier<List<String>> read) {
-        if (settings.uncheckedSources().isEmpty() || catalog().followed().isEmpty()) {
-            return Futures.done();
-        }
-        List<SourceDef> unchecked = read.get().stream()
-                .filter(settings.uncheckedSources()::contains)
-                .flatMap(source -> catalog().followed(source).stream())
-                .toList();
-        return Futures.inTurn(unchecked, source -> {
-            CompletableFuture<Boolean> checked = job.newWait();
-            capture(source).checkHistory(checked);
-            return checked.thenRun(() -> settings.noteChecked(source.name()));
-        });
-    }
-
-    /**
-     * The frontier that a session's reads must reflect.
-     *
-     * @throws SqlException 72000 if it is from before the sources were restored
-     */
-    public Frontier minFrontier(Settings settings) {
-        Frontier frontier = settings.minFrontier();
-        history.checkReachable(frontier);
-        if (frontier.sources().isEmpty()) {
-            return frontier;
-        }
-        Map<String, Long> positions = frontier.toMap();
-        positions.replaceAll((source, position) -> catalog()
-                .followed(source)
-                .map(followed ->
-                        capture(followed).surelyPast(connectors.of(followed).frontierOf(position)))
-                .orElse(position));
-        return Frontier.of(positions);
-    }
-
     public History history() {
         return history;
     }
@@ -254,105 +185,6 @@ public final class Cluster {
     public ViewRows unlessFuture(ViewDef view, ViewRows rows) {
         controller.refuseFutureTime(view, rows.moment());
         return rows;
-    }
-
-    /** Waits until no gateway can show what these names meant before. It fails with 57P03 if that takes long. */
-    public CompletableFuture<Done> awaitNames(Job job, List<Premise> names, NameSearch search) {
-        return outlast(job, () -> {
-            SqlError reason = whyNotYet(search);
-            for (int i = 0; reason == null && i < names.size(); i++) {
-                reason = whyNotYet(names.get(i));
-            }
-            return reason;
-        });
-    }
-
-    /** The same, for what these names hide or have uncovered in any search path. */
-    public CompletableFuture<Done> awaitNamesakes(Job job, List<Premise> names) {
-        return outlast(
-                job,
-                () -> names.stream()
-                        .filter(name -> name.isContestedIn(catalog()))
-                        .findFirst()
-                        .map(name -> passing(name.subject()))
-                        .orElse(null));
-    }
-
-    private CompletableFuture<Done> outlast(Job job, Supplier<@Nullable SqlError> obstacle) {
-        long start = env.nanoTime();
-        return Futures.repeat(() -> {
-            SqlError reason = obstacle.get();
-            if (reason == null) {
-                return Futures.stop();
-            }
-            if (env.nanoTime() - start > NAMES_PATIENCE.toNanos()) {
-                throw reason.toException();
-            }
-            return Futures.againAfter(job.sleep(NAMES_POLL));
-        });
-    }
-
-    /** Whether {@link #awaitNames} would not wait for it. */
-    public boolean isSettled(NameSearch search) {
-        return whyNotYet(search) == null;
-    }
-
-    private @Nullable SqlError whyNotYet(NameSearch search) {
-        Optional<String> hideable = controller.isCatalogConfirmed() ? Optional.empty() : search.hideableIn(catalog());
-        return hideable.isPresent()
-                ? unconfirmed(hideable.get())
-                : search.contestedIn(catalog()).map(Cluster::passing).orElse(null);
-    }
-
-    private static SqlError passing(String name) {
-        return new SqlError(
-                SqlState.CANNOT_CONNECT_NOW,
-                "\"" + name + "\" has a new meaning, but a gateway may still show the old one",
-                "The controller must reach this gateway, and all the others. Unless the name meant a table, every shard of the view store will do for those.");
-    }
-
-    private static SqlError unconfirmed(String name) {
-        return new SqlError(
-                SqlState.CANNOT_CONNECT_NOW,
-                "this gateway has not reached the controller since it started, so it can't tell what \"" + name
-                        + "\" means now");
-    }
-
-    private @Nullable SqlError whyNotYet(Premise name) {
-        if (name.isPassingIn(catalog())) {
-            return passing(name.subject());
-        }
-        if (!controller.isCatalogConfirmed()
-                && name.found()
-                        .filter(id -> catalog().viewOfRelation(id).isPresent()
-                                || catalog().inlined(id).isPresent())
-                        .isPresent()) {
-            return unconfirmed(name.subject());
-        }
-
-        return null;
-    }
-
-    /** What a statement's views must reflect. One that has taken another's name must also have come as far as that had. */
-    public Frontier atLeast(List<Premise> names, Frontier wanted) {
-        Catalog catalog = catalog();
-        return catalog.namesVersion() == 0
-                ? wanted
-                : names.stream()
-                        .flatMap(name -> name.namingIn(catalog).stream())
-                        .map(naming -> withoutFutureTime(naming.leastFrontier(catalog)))
-                        .reduce(wanted, Frontier::join);
-    }
-
-    /** Time starts again once the clocks have been set back and no view reads it. */
-    private Frontier withoutFutureTime(Frontier frontier) {
-        Frontier heads = controller.heads();
-        return frontier.has(Frontier.TIME)
-                        && heads.has(Frontier.TIME)
-                        && frontier.position(Frontier.TIME) - heads.position(Frontier.TIME)
-                                > Watch.TimeCheck.TOLERANCE_MICROS
-                ? frontier.withoutTime()
-                : frontier;
     }
 
     /** The error that has {@link #withCurrentCatalog} bind a statement again. */

@@ -82,14 +82,15 @@ final class LiveRoute {
                             Terms.together(members.stream().map(Member::terms).toList());
                     List<LiveQuery> queries =
                             members.stream().map(Member::query).toList();
-                    return cluster.checkHistories(
+                    return cluster.minFrontiers()
+                            .checkHistories(
                                     job,
                                     settings,
                                     () -> queries.stream()
                                             .flatMap(query -> catalog.sourcesOf(query.plan()).stream())
                                             .distinct()
                                             .toList())
-                            .thenCompose(_ -> cluster.awaitNames(job, terms.premises(), NameSearch.NONE))
+                            .thenCompose(_ -> cluster.names().awaitNames(job, terms.premises(), NameSearch.NONE))
                             .thenCompose(_ -> Events.open(
                                     job,
                                     exchange,

@@ -43,9 +43,10 @@ final class ViewRoutes {
 
     private CompletableFuture<ViewRequest> request(Job job, Exchange exchange, String name, User user) {
         return ViewRequest.parse(job, exchange, cluster, name, user)
-                .thenCompose(request -> cluster.checkHistories(job, request.settings(), request.view()::sources)
-                        .thenCompose(
-                                _ -> cluster.awaitNames(job, request.terms().premises(), NameSearch.NONE))
+                .thenCompose(request -> cluster.minFrontiers()
+                        .checkHistories(job, request.settings(), request.view()::sources)
+                        .thenCompose(_ ->
+                                cluster.names().awaitNames(job, request.terms().premises(), NameSearch.NONE))
                         .thenApply(_ -> request));
     }
 
@@ -68,10 +69,13 @@ final class ViewRoutes {
                                                     .read(
                                                             request.view(),
                                                             request.filter(),
-                                                            cluster.atLeast(
-                                                                    request.terms()
-                                                                            .premises(),
-                                                                    cluster.minFrontier(request.settings())))));
+                                                            cluster.names()
+                                                                    .atLeast(
+                                                                            request.terms()
+                                                                                    .premises(),
+                                                                            cluster.minFrontiers()
+                                                                                    .minFrontier(
+                                                                                            request.settings())))));
                             return cluster.failingRows()
                                     .name(job, user, List.of(request.view()), read)
                                     .thenApply(rows -> contents(request, rows));

@@ -577,7 +577,7 @@ final class InputReader {
                                 input.view(),
                                 filter,
                                 input.wanted(limit),
-                                cluster.atLeast(names, leastFrontier()),
+                                cluster.names().atLeast(names, leastFrontier()),
                                 cluster.env())
                 : at.pin().read(input.view(), filter, input.wanted(limit));
     }

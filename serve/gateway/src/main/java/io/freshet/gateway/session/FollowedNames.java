@@ -169,6 +169,7 @@ final class FollowedNames {
         String source = names.source().name();
         if (session.settings.unfoundPlaces().containsKey(source)) {
             return session.cluster
+                    .minFrontiers()
                     .findPlaces(job, session.settings, List.of(source))
                     .thenCompose(_ -> catchUp(job, names, fresh));
         }
@@ -260,11 +261,11 @@ final class FollowedNames {
     }
 
     private CompletableFuture<Done> findPlaces(Job job) {
-        return session.cluster.findPlaces(job, session.settings, followedSources());
+        return session.cluster.minFrontiers().findPlaces(job, session.settings, followedSources());
     }
 
     private Frontier awaited(List<String> sources) {
-        return session.cluster.minFrontier(session.settings).restrict(sources);
+        return session.cluster.minFrontiers().minFrontier(session.settings).restrict(sources);
     }
 
     private CompletableFuture<Done> reach(Job job, Frontier wanted) {

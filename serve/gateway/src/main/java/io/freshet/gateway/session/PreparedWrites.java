@@ -150,7 +150,7 @@ final class PreparedWrites {
                 || !modify.returned().isEmpty()
                 || !planned.prepared().sessionCalls().isEmpty()
                 || planned.prepared().lookups().inlines()
-                || !session.cluster.isSettled(session.searchOf(planned))
+                || !session.cluster.names().isSettled(session.searchOf(planned))
                 || !planned.shape().parameters().equals(types)
                 || prepared.shape().takesAnEnum()
                 || bind.values().size() != types.size()

@@ -12,7 +12,7 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Job;
-import io.freshet.gateway.transaction.Definitions;
+import io.freshet.gateway.transaction.CatalogCommits;
 import io.freshet.gateway.transaction.Transaction;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.config.Role;
@@ -149,7 +149,7 @@ final class SourceChanges {
         return session.presence
                 .pass(
                         job,
-                        () -> Definitions.changeCatalog(session.cluster, job, changes, null)
+                        () -> CatalogCommits.commit(session.cluster, job, changes, null)
                                 .thenApply(_ -> Done.DONE))
                 .thenApply(_ -> {
                     job.markCommitted();

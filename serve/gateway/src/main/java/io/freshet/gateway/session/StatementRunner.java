@@ -153,7 +153,7 @@ final class StatementRunner {
         if (planned.prepared().statement() instanceof Bound.Modify
                 && planned.prepared().sessionCalls().isEmpty()
                 && !planned.prepared().lookups().inlines()
-                && session.cluster.isSettled(session.searchOf(planned))) {
+                && session.cluster.names().isSettled(session.searchOf(planned))) {
             return run(job, invocation.statement(), new Execution(planned, given));
         }
         Supplier<CompletableFuture<Result>> run =
@@ -161,7 +161,8 @@ final class StatementRunner {
                         .thenCompose(execution -> run(job, invocation.statement(), execution));
         return session.transactions
                 .settle(job)
-                .thenCompose(_ -> session.cluster.checkHistories(job, session.settings, planned::sourcesRead))
+                .thenCompose(
+                        _ -> session.cluster.minFrontiers().checkHistories(job, session.settings, planned::sourcesRead))
                 .thenCompose(_ -> awaitNames(job, invocation, planned))
                 .thenCompose(_ -> planned.prepared().statement() instanceof Bound.ModifyEach
                         ? session.transactions.withoutConflict(job, run)
@@ -172,6 +173,7 @@ final class StatementRunner {
     private CompletableFuture<Done> awaitNames(Job job, Invocation invocation, Planned planned) {
         if (planned.prepared().statement() instanceof Bound.Modify) {
             return session.cluster
+                    .names()
                     .awaitNames(job, planned.prepared().lookups().premises(), session.searchOf(planned))
                     .thenCompose(_ -> InlinedNames.confirm(session, job, planned));
         }
@@ -181,8 +183,8 @@ final class StatementRunner {
             return Futures.done();
         }
         List<Premise> premises = planned.prepared().lookups().premises();
-        CompletableFuture<Done> passed = session.cluster.awaitNames(job, premises, session.searchOf(planned));
-        return changesNothing ? passed.thenCompose(_ -> session.cluster.awaitNamesakes(job, premises)) : passed;
+        CompletableFuture<Done> passed = session.cluster.names().awaitNames(job, premises, session.searchOf(planned));
+        return changesNothing ? passed.thenCompose(_ -> session.cluster.names().awaitNamesakes(job, premises)) : passed;
     }
 
     private static void checkShape(Invocation invocation, Planned planned) {

@@ -58,7 +58,7 @@ public record FeedRequest(
                         view,
                         filter,
                         terms.resumed(after, List.of(view), cluster),
-                        cluster.atLeast(terms.premises(), manner.minFrontier()),
+                        cluster.names().atLeast(terms.premises(), manner.minFrontier()),
                         manner.progressInterval(),
                         manner.everyStep() ? SubscriptionRequest.Steps.EVERY : SubscriptionRequest.Steps.MERGED)));
     }
@@ -90,7 +90,7 @@ public record FeedRequest(
                         catalog,
                         queries,
                         terms.resumed(after, views, cluster),
-                        cluster.atLeast(terms.premises(), manner.minFrontier()),
+                        cluster.names().atLeast(terms.premises(), manner.minFrontier()),
                         manner.progressInterval(),
                         inOrder)));
     }

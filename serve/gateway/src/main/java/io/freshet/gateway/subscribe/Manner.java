@@ -14,7 +14,7 @@ import java.time.Duration;
 public record Manner(Frontier minFrontier, Duration progressInterval, boolean everyStep, boolean frontierOnRows) {
     public static Manner of(Settings settings, Cluster cluster) {
         return new Manner(
-                cluster.minFrontier(settings),
+                cluster.minFrontiers().minFrontier(settings),
                 settings.progressInterval(),
                 settings.get(Setting.EVERY_STEP).equals("on"),
                 settings.get(Setting.FRONTIER_ON_ROWS).equals("on"));

@@ -86,8 +86,10 @@ final class ChangeLog {
         if (caller.session() != null) {
             caller.transaction().get().noteStream("freshet.changes");
         }
-        CompletableFuture<?> reached = cluster.checkHistories(job, caller.settings(), () -> List.of(source))
-                .thenCompose(_ -> cluster.reach(job, source, cluster.minFrontier(caller.settings())))
+        CompletableFuture<?> reached = cluster.minFrontiers()
+                .checkHistories(job, caller.settings(), () -> List.of(source))
+                .thenCompose(
+                        _ -> cluster.reach(job, source, cluster.minFrontiers().minFrontier(caller.settings())))
                 .thenCompose(_ -> cluster.jointCommits()
                         .land(job, cluster.catalog(), table -> table.source().equals(source)));
         return reached.thenCompose(_ -> cluster.summary(job, source)).thenCompose(summary -> {

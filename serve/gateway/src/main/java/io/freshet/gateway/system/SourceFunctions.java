@@ -31,10 +31,13 @@ final class SourceFunctions {
                 .filter(_ -> caller.user().sources(catalog).contains(name))
                 .orElseThrow(() ->
                         new SqlException(SqlState.UNDEFINED_OBJECT, "there is no followed source \"" + name + "\""));
-        return caller.cluster().positionOf(job, source, arguments.get(1).text()).thenApply(head -> {
-            Frontier reached = Frontier.of(name, head);
-            caller.settings().raiseMinFrontier(reached);
-            return Datum.of(reached.toString());
-        });
+        return caller.cluster()
+                .minFrontiers()
+                .positionOf(job, source, arguments.get(1).text())
+                .thenApply(head -> {
+                    Frontier reached = Frontier.of(name, head);
+                    caller.settings().raiseMinFrontier(reached);
+                    return Datum.of(reached.toString());
+                });
     }
 }

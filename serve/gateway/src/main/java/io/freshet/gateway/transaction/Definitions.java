@@ -7,10 +7,7 @@ import io.freshet.catalog.Premise;
 import io.freshet.catalog.Twins;
 import io.freshet.catalog.ViewDef;
 import io.freshet.catalog.ViewLocks;
-import io.freshet.consensus.client.LeaderWriter;
 import io.freshet.consensus.write.TransactionId;
-import io.freshet.controller.client.CatalogWriter;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
@@ -19,19 +16,14 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.statement.Statements;
 import io.freshet.plan.TableDef;
-import io.freshet.source.Operation;
 import io.freshet.sql.rel.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,20 +35,13 @@ public final class Definitions {
 
     private final List<CatalogChange> changes = new ArrayList<>();
     private final AlteredTables altered;
+    private final TableFences fences;
     private final ReplacedViews replaced;
     private final PreparedViews prepared;
     private final List<Long> droppedViews = new ArrayList<>();
 
     /** The gateways that may still honour a right which the commit has taken away. */
     private final List<String> unreached = new ArrayList<>();
-
-    private final List<Operation.Fence> fences = new ArrayList<>();
-
-    /** For each table whose fence staged rows, where they landed or else 0, if the source has heard of the commit. */
-    private CompletableFuture<List<Optional<Long>>> landed = CompletableFuture.completedFuture(List.of());
-
-    /** The new tables that may have rows at their source before the catalog has them. */
-    private List<TableDef> filled = List.of();
 
     private Catalog base;
     private Catalog overlaid;
@@ -68,6 +53,7 @@ public final class Definitions {
         this.cluster = cluster;
 
         this.altered = new AlteredTables(cluster);
+        this.fences = new TableFences(cluster, altered);
         this.base = cluster.catalog();
         this.overlaid = base;
         this.visible = base;
@@ -281,7 +267,11 @@ public final class Definitions {
                 .thenCompose(_ -> isJoint
                         ? job.await(cluster.controller().refreshCatalog()).thenApply(_ -> Done.DONE)
                         : Futures.done())
-                .thenCompose(_ -> fence(job, sources, written));
+                .thenCompose(_ -> {
+                    var _ = catalog();
+                    check(written);
+                    return fences.raise(job, sources, written, changes, base, visible);
+                });
     }
 
     /** Gives {@link #catalog} once no other transaction's replacement is in the way. */
@@ -349,54 +339,8 @@ public final class Definitions {
         return cluster.jointCommits().land(job, base, table -> read.contains(table.source()));
     }
 
-    /**
-     * Adds fences to the transaction's work at the sources, which commits before the catalog does. From then on nobody
-     * uses those tables until the DDL is decided, so what the transaction read of them still holds when it commits.
-     */
-    private CompletableFuture<Done> fence(Job job, SourceWork sources, JointWrites written) {
-        var _ = catalog();
-        filled = changes.stream()
-                .flatMap(change -> change instanceof CatalogChange.CreateTable(TableDef table)
-                                && table.source().equals(sources.target())
-                        ? Stream.of(table)
-                        : Stream.empty())
-                .toList();
-        check(written);
-        fences.addAll(altered.fences(base));
-        if (!written.tables().isEmpty()) {
-            List<Long> read = new ArrayList<>(sources.readAtTarget());
-            fences.forEach(fence -> read.remove(Long.valueOf(fence.table().id())));
-            long joint = cluster.env().random().nextLong(1, Long.MAX_VALUE);
-            sources.stageAtCommit(
-                    Stream.concat(written.fences(base, read, joint), fencesOfNewTables(joint))
-                            .toList(),
-                    raised -> {
-                        if (!raised.table().isTentative()) {
-                            fences.add(raised);
-                        }
-                    });
-        }
-        Map<String, List<Operation>> bySource = new TreeMap<>();
-        for (Operation.Fence fence : fences) {
-            bySource.computeIfAbsent(fence.table().source(), _ -> new ArrayList<>())
-                    .add(fence);
-        }
-        return altered.checkNewTables(job, sources)
-                .thenCompose(_ -> bySource.isEmpty() ? Futures.done() : sources.prepare(job, bySource));
-    }
-
-    /** With these the rows all get one position. A view of the transaction's own starts at its commit, so the rows that it reads can't wait. */
-    private Stream<Operation.Fence> fencesOfNewTables(long joint) {
-        return filled.stream()
-                .flatMap(table -> visible.table(table.id()).stream())
-                .filter(table -> visible.dependents(table.id()).isEmpty())
-                .map(table -> new Operation.Fence(table, null, joint));
-    }
-
     private List<CatalogChange> guarded() {
-        List<CatalogChange> guarded = new ArrayList<>();
-        fences.forEach(fence -> guarded.add(
-                new CatalogChange.PassFence(fence.table().id(), fence.table().generation(), fence.joint())));
+        List<CatalogChange> guarded = new ArrayList<>(fences.passes());
         guarded.addAll(changes);
         if (changes.stream().filter(CatalogChange.ReplaceView.class::isInstance).count() > 1) {
             guarded.add(new CatalogChange.ReplaceAllOrNone());
@@ -410,22 +354,17 @@ public final class Definitions {
                         // Its followers may have other plans by now.
                         var _ = catalog();
                     }
-                    return changeCatalog(cluster, job, guarded(), id, unreached::addAll);
+                    return CatalogCommits.commit(cluster, job, guarded(), id, unreached::addAll);
                 })
                 .exceptionallyCompose(failure -> (Futures.hasState(failure, SqlState.STATEMENT_COMPLETION_UNKNOWN)
                                 ? Futures.done()
-                                : undo(job))
+                                : fences.undo(job))
                         .thenCompose(_ -> CompletableFuture.<Catalog>failedFuture(failure)))
                 .thenCompose(changed -> {
                     prepared.forget();
                     // The stores go on having those that are kept.
                     droppedViews.removeIf(view -> changed.view(view).isPresent());
-                    landed = Futures.all(fences.stream()
-                            .filter(fence -> fence.joint() != null)
-                            .flatMap(fence ->
-                                    changed.table(fence.table().id()).stream().map(table -> release(fence, table)))
-                            .toList());
-                    return altered.announce(job, changed, filled);
+                    return fences.lift(job, changed);
                 })
                 .thenCompose(_ -> awaitViewsGone(job))
                 .thenCompose(_ -> replaced.awaitSwitch(job, CatalogChange.onlyReplace(guarded())));
@@ -440,79 +379,12 @@ public final class Definitions {
         return List.copyOf(changes);
     }
 
+    TableFences fences() {
+        return fences;
+    }
+
     List<String> unreached() {
         return unreached;
-    }
-
-    /** Left to the source, each fence would keep others waiting for seconds. */
-    private CompletableFuture<?> undo(Job job) {
-        for (Operation.Fence fence : fences) {
-            TableDef table = fence.table();
-            List<CatalogChange> abort = List.of(new CatalogChange.PassFence(table.id(), table.generation(), null));
-            var _ = cluster.catalogWriter()
-                    .commit(abort, null)
-                    .version()
-                    .exceptionally(_ -> 0L)
-                    .thenCompose(_ -> cluster.controller().refreshCatalog())
-                    .thenAcceptAsync(
-                            latest -> latest.table(table.id()).ifPresent(decided -> {
-                                var _ = cluster.writer(table.source()).tell(new Operation.Alter(decided));
-                            }),
-                            cluster.env());
-        }
-        return altered.discard(job, filled);
-    }
-
-    private CompletableFuture<Optional<Long>> release(Operation.Fence fence, TableDef table) {
-        // The table may have gone on to another transaction's migration by now.
-        Long asked = ClusterVersion.spoken() >= 7 ? fence.joint() : null;
-        boolean isOwn =
-                asked != null || Objects.equals(fence.joint(), table.notes().joint());
-        return cluster.writer(table.source())
-                .tellAndCount(new Operation.Alter(table, asked))
-                .thenApply(told -> told.map(position -> isOwn ? position : 0));
-    }
-
-    /** After the commit of a joint transaction, gives the position of its rows. If the source no longer knows that, it gives a later one. */
-    CompletableFuture<Long> land(Job job, String source) {
-        return Futures.attempt(() -> job.await(landed))
-                .thenApply(told ->
-                        told.stream().mapToLong(Optional::orElseThrow).max().orElse(0))
-                .thenCompose(position -> position > 0
-                        ? CompletableFuture.completedFuture(position)
-                        : cluster.summary(job, source)
-                                .thenApply(summary -> summary.orElseThrow().head()))
-                .exceptionally(_ -> {
-                    throw new SqlException(
-                            SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                            "the transaction was committed, but source \"" + source
-                                    + "\" has yet to say at which position");
-                });
-    }
-
-    /** Commits changes, under the transaction's id if it has one, and gives a catalog that has them. */
-    public static CompletableFuture<Catalog> changeCatalog(
-            Cluster cluster, Job job, List<CatalogChange> changes, @Nullable TransactionId id) {
-        return changeCatalog(cluster, job, changes, id, _ -> {});
-    }
-
-    static CompletableFuture<Catalog> changeCatalog(
-            Cluster cluster,
-            Job job,
-            List<CatalogChange> changes,
-            @Nullable TransactionId id,
-            Consumer<List<String>> onUnreached) {
-        job.checkpoint();
-        CatalogWriter.Commit commit = cluster.catalogWriter().commit(changes, id);
-        commit.askedBy(job.requester());
-        job.onCancel(commit::cancel);
-        return commit.version()
-                .whenComplete((_, _) -> onUnreached.accept(commit.unreached()))
-                .thenCompose(version -> Futures.attempt(
-                                () -> job.await(cluster.controller().catalogAt(version)))
-                        .exceptionally(failure -> {
-                            throw LeaderWriter.unknown(Futures.toError(failure)).toException();
-                        }));
     }
 
     /**

@@ -102,7 +102,7 @@ public final class Enforcement {
         }
         CatalogChange wait = mayRepeatAny ? WAIT : new Premise.FoundNothingNamed(List.copyOf(missed));
         List<String> still = new ArrayList<>();
-        return Futures.attempt(() -> Definitions.changeCatalog(cluster, job, List.of(wait), null, still::addAll))
+        return Futures.attempt(() -> CatalogCommits.commit(cluster, job, List.of(wait), null, still::addAll))
                 .handle((_, failure) -> failure == null || !still.isEmpty() ? still : List.of("some gateway"))
                 .thenCompose(Enforcement::requireNone);
     }

@@ -54,7 +54,7 @@ final class PreparedViews {
             return Futures.done();
         }
         requests = possible;
-        return Definitions.changeCatalog(cluster, job, changes, null)
+        return CatalogCommits.commit(cluster, job, changes, null)
                 .exceptionally(failure -> {
                     if (LockWaits.isRefusal(failure)) {
                         forget();

@@ -329,7 +329,7 @@ public final class Transaction implements ReadScope {
 
     @Override
     public Frontier minFrontier() {
-        return cluster.minFrontier(settings);
+        return cluster.minFrontiers().minFrontier(settings);
     }
 
     @Override
@@ -543,7 +543,7 @@ public final class Transaction implements ReadScope {
 
     private CompletableFuture<Done> land(Job job, Definitions committed) {
         String source = Check.notNull(sources.target(), "the source");
-        return committed.land(job, source).thenApply(position -> {
+        return committed.fences().land(job, source).thenApply(position -> {
             recordCommit(position);
             return Done.DONE;
         });
@@ -560,7 +560,7 @@ public final class Transaction implements ReadScope {
         }
         standing = new Standing.AtController();
         return definitions == null
-                ? Definitions.changeCatalog(cluster, job, List.of(), id).thenApply(_ -> Done.DONE)
+                ? CatalogCommits.commit(cluster, job, List.of(), id).thenApply(_ -> Done.DONE)
                 : definitions.commit(job, id);
     }
 

@@ -1,0 +1,97 @@
+package io.freshet.gateway.cluster;
+
+import io.freshet.catalog.SourceDef;
+import io.freshet.connect.api.Cursor;
+import io.freshet.core.Frontier;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.settings.Settings;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Turns what a session has set as {@code freshet.min_frontier} into positions of the sources' logs. */
+public final class MinFrontiers {
+    private final Cluster cluster;
+
+    MinFrontiers(Cluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** Gives a position that has a place of a source's upstream, once its log has that. */
+    public CompletableFuture<Long> positionOf(Job job, SourceDef source, String place) {
+        Predicate<Cursor> hasIt = cluster.connectors().of(source).awaited(source, cluster.catalog(), place);
+        CompletableFuture<Long> position = job.newWait();
+        cluster.capture(source).awaitCursor(hasIt, position);
+        return position;
+    }
+
+    /** Waits until {@link #minFrontier} has the positions of the sets of GTIDs that the session has given for these sources. */
+    public CompletableFuture<Done> findPlaces(Job job, Settings settings, List<String> sources) {
+        return Futures.inTurn(
+                settings.unfoundPlaces().entrySet().stream()
+                        .filter(place -> sources.contains(place.getKey()))
+                        .toList(),
+                place -> positionOf(job, followed(place.getKey()), place.getValue())
+                        .thenAccept(position -> settings.noteFound(place.getKey(), position)));
+    }
+
+    /**
+     * Waits for what {@link #minFrontier} must know before these sources are read: where its GTIDs are, and whether a failover has given
+     * its positions to other commits.
+     */
+    public CompletableFuture<Done> checkHistories(Job job, Settings settings, Supplier<List<String>> read) {
+        return settings.unfoundPlaces().isEmpty()
+                ? checkPositions(job, settings, read)
+                : findPlaces(job, settings, read.get()).thenCompose(_ -> checkPositions(job, settings, read));
+    }
+
+    private CompletableFuture<Done> checkPositions(Job job, Settings settings, Supplier<List<String>> read) {
+        if (settings.uncheckedSources().isEmpty()
+                || cluster.catalog().followed().isEmpty()) {
+            return Futures.done();
+        }
+        List<SourceDef> unchecked = read.get().stream()
+                .filter(settings.uncheckedSources()::contains)
+                .flatMap(source -> cluster.catalog().followed(source).stream())
+                .toList();
+        return Futures.inTurn(unchecked, source -> {
+            CompletableFuture<Boolean> checked = job.newWait();
+            cluster.capture(source).checkHistory(checked);
+            return checked.thenRun(() -> settings.noteChecked(source.name()));
+        });
+    }
+
+    /**
+     * The frontier that a session's reads must reflect.
+     *
+     * @throws SqlException 72000 if it is from before the sources were restored
+     */
+    public Frontier minFrontier(Settings settings) {
+        Frontier frontier = settings.minFrontier();
+        cluster.history().checkReachable(frontier);
+        if (frontier.sources().isEmpty()) {
+            return frontier;
+        }
+        Map<String, Long> positions = frontier.toMap();
+        positions.replaceAll((source, position) -> cluster.catalog()
+                .followed(source)
+                .map(followed -> cluster.capture(followed)
+                        .surelyPast(cluster.connectors().of(followed).frontierOf(position)))
+                .orElse(position));
+        return Frontier.of(positions);
+    }
+
+    private SourceDef followed(String name) {
+        return cluster.catalog()
+                .followed(name)
+                .orElseThrow(() -> new SqlException(
+                        SqlState.INVALID_PARAMETER_VALUE,
+                        "freshet.min_frontier has GTIDs for source \"" + name + "\", which is built in"));
+    }
+}
