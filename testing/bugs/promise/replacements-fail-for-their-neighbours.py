@@ -2,7 +2,7 @@
 
 Promise: P52, P72; docs/guides/changing-views.md.
 Steps: with the worker paused, commit a function's replacement after another session has asked to replace its user. Then drop, with CASCADE,
-  what one request of a shared switch reads. Meanwhile, list the views in a block whose replacement needs another session's.
+  what one request of two related ones reads. Meanwhile, list the views in a block whose replacement needs another session's, unless that waits.
 Expected: the other requests succeed, and the listing has no uncommitted query. Got: 55000 twice, and the other session's query.
 Cause: only a statement checked whom it overtook, and not its commit. A switch was only given up whole.
 """
@@ -32,8 +32,10 @@ def send(sql):
 worker = cluster.nodes(role="worker")[0]
 cluster.pause(worker)
 send(REPLACE + "total AS SELECT sum(m) FROM items, other")
-db.execute("BEGIN; " + REPLACE + "items AS SELECT m FROM a.t")
-listed = attempt(db, "SELECT definition FROM pg_matviews WHERE matviewname = 'total'")
+db.execute("BEGIN; SET LOCAL statement_timeout = '2s'")
+listed = attempt(db, REPLACE + "items AS SELECT m FROM a.t") or attempt(
+    db, "SELECT definition FROM pg_matviews WHERE matviewname = 'total'"
+)
 db.execute("ROLLBACK")
 innocent = [send(REPLACE + "items AS SELECT -n AS n, m FROM a.t")]
 db.execute("DROP MATERIALIZED VIEW other CASCADE")
