@@ -4,12 +4,10 @@ import io.freshet.catalog.SourceDef;
 import io.freshet.core.SqlState;
 import io.freshet.runtime.config.ClusterConfig;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -173,18 +171,12 @@ public record Hold(SourceDef source, long owner) {
             SELECT FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
             WHERE proname = 'remove' AND nspname = '%s' AND NOT pg_has_role(nspowner, 'USAGE')""";
 
-    /** Waiting for a table's lock makes its readers and writers queue behind, so the wait is short, and is tried again. */
-    private static final String PATIENCE = "SET lock_timeout = '50ms'";
-
     /** The one function that an earlier release made for all the triggers. */
     private static final String SHARED_FUNCTION = "pass";
 
     private static final String OWN_FUNCTION = "wait_";
 
     private static final int DUMPS_BY_OID = 180000;
-    private static final int TRIES = 40;
-    private static final Duration BETWEEN_TRIES = Duration.ofMillis(200);
-    private static final Set<String> BUSY = Set.of("55P03", "40P01");
 
     private record Trigger(long table, String tableName, String function, String name) {}
 
@@ -230,7 +222,7 @@ public record Hold(SourceDef source, long owner) {
                     "permission denied for table " + String.join(", ", forbidden),
                     SqlState.INSUFFICIENT_PRIVILEGE.code());
         }
-        primary.execute(PATIENCE);
+        primary.execute(ShortLocks.PATIENCE);
         if (!primary.all(IS_SPLIT.formatted(schema(), tables), _ -> true).isEmpty()) {
             takeOver(primary);
         }
@@ -288,7 +280,7 @@ public record Hold(SourceDef source, long owner) {
         }
         functions.forEach(
                 function -> statements.add("ALTER FUNCTION " + schema() + "." + function + " OWNER TO CURRENT_USER"));
-        persist(primary, String.join("; ", statements));
+        ShortLocks.persist(primary, String.join("; ", statements));
     }
 
     /** Each writer locks the sequence until it commits, so one long transaction on any table prevents this. That gives a notice. */
@@ -297,7 +289,7 @@ public record Hold(SourceDef source, long owner) {
         List<String> notices = new ArrayList<>();
         for (String statement : primary.all(query, row -> row.getString(1))) {
             try {
-                persist(primary, statement);
+                ShortLocks.persist(primary, statement);
             } catch (SQLException e) {
                 notices.add("the hold is installed, but its sequence " + ifNot.formatted(Sessions.describe(e))
                         + ", when no long transaction is open");
@@ -337,7 +329,7 @@ public record Hold(SourceDef source, long owner) {
         for (Layout.Table table : layout.tables()) {
             if (triggers.stream().noneMatch(trigger -> trigger.table() == table.oid())) {
                 String function = OWN_FUNCTION + table.oid();
-                persist(
+                ShortLocks.persist(
                         primary,
                         pass(function, table.partitioned()) + "; "
                                 + TRIGGER.formatted(schema(), function, table.sqlName(), guard, sequence));
@@ -350,7 +342,7 @@ public record Hold(SourceDef source, long owner) {
      * function of its own, which takes the trigger with it.
      */
     public void remove(Session primary) throws SQLException, InterruptedException {
-        primary.execute(PATIENCE);
+        primary.execute(ShortLocks.PATIENCE);
         for (Trigger trigger : triggers(primary)) {
             drop(primary, trigger);
         }
@@ -373,7 +365,7 @@ public record Hold(SourceDef source, long owner) {
     private void dropPart(Session primary, String part, String statement) throws SQLException, InterruptedException {
         boolean directly =
                 primary.all(REMOVES_BY_FUNCTION.formatted(schema()), _ -> true).isEmpty();
-        persist(primary, directly ? statement : "SELECT " + schema() + ".remove(" + part + ")");
+        ShortLocks.persist(primary, directly ? statement : "SELECT " + schema() + ".remove(" + part + ")");
     }
 
     private String pass(String function, boolean partitioned) {
@@ -390,7 +382,7 @@ public record Hold(SourceDef source, long owner) {
 
     private void drop(Session primary, Trigger trigger) throws SQLException, InterruptedException {
         if (trigger.function().equals(SHARED_FUNCTION)) {
-            ifAllowed(primary, "DROP TRIGGER IF EXISTS " + schema() + " ON " + trigger.tableName());
+            ShortLocks.ifAllowed(primary, "DROP TRIGGER IF EXISTS " + schema() + " ON " + trigger.tableName());
         } else {
             dropPart(
                     primary,
@@ -404,29 +396,5 @@ public record Hold(SourceDef source, long owner) {
         return primary.all(
                 TRIGGERS.formatted(schema()),
                 row -> new Trigger(row.getLong(1), row.getString(2), row.getString(3), row.getString(4)));
-    }
-
-    private static void ifAllowed(Session session, String sql) throws SQLException, InterruptedException {
-        try {
-            persist(session, sql);
-        } catch (SQLException e) {
-            if (!SqlState.INSUFFICIENT_PRIVILEGE.code().equals(e.getSQLState())) {
-                throw e;
-            }
-        }
-    }
-
-    private static void persist(Session session, String sql) throws SQLException, InterruptedException {
-        for (int tries = 1; ; tries++) {
-            try {
-                session.execute(sql);
-                return;
-            } catch (SQLException e) {
-                if (tries == TRIES || !BUSY.contains(String.valueOf(e.getSQLState()))) {
-                    throw e;
-                }
-                Thread.sleep(BETWEEN_TRIES);
-            }
-        }
     }
 }

@@ -59,6 +59,10 @@ public final class Resolver {
         this.specialForms = new SpecialForms(this, predicates);
     }
 
+    public CallCollations callCollations() {
+        return new CallCollations(conventions);
+    }
+
     /** From here on 'now', 'today' and the like are read once, at this time, as they are in a view or a default. */
     public void fixRelativeTimes(long unixMicros) {
         coercion.fixNow(unixMicros);
@@ -207,36 +211,7 @@ public final class Resolver {
 
     /** {@code container[index]}. */
     public Expr subscript(Expr container, Expr index) {
-        TypeKind shape = container.type().computedAs().kind();
-        if (shape == TypeKind.POINT || shape == TypeKind.BOX) {
-            return Evaluator.foldNode(new Expr.Call(
-                    Builtins.SUBSCRIPT,
-                    List.of(Coercion.computable(container), cast(index, SqlType.INT4, CastContext.ASSIGNMENT)),
-                    shape == TypeKind.POINT ? SqlType.FLOAT8 : SqlType.of(TypeKind.POINT)));
-        }
-        if (container.type().kind() == TypeKind.OPAQUE) {
-            throw container.type().refusal("subscripting");
-        }
-        if (container.type().kind() == TypeKind.JSONB) {
-            boolean number = canCast(index.type(), SqlType.INT4, CastContext.IMPLICIT);
-            if (!number && !canCast(index.type(), SqlType.TEXT, CastContext.IMPLICIT)) {
-                throw new SqlException(
-                        SqlState.DATATYPE_MISMATCH, "subscript type " + index.type() + " is not supported");
-            }
-            return operator("#>", container, array(List.of(cast(index, SqlType.TEXT, CastContext.EXPLICIT))));
-        }
-        if (container.type().kind() == TypeKind.NAME) {
-            return Evaluator.foldNode(new Expr.Call(
-                    Builtins.SUBSCRIPT, List.of(container, assign(index, SqlType.INT4, "subscript")), SqlType.CHAR));
-        }
-        if (!container.type().isArray() || !canCast(index.type(), SqlType.INT4, CastContext.ASSIGNMENT)) {
-            throw new SqlException(
-                    SqlState.DATATYPE_MISMATCH, "cannot subscript type " + container.type() + " with " + index.type());
-        }
-        List<Expr> arguments =
-                List.of(withDefaultCollation(container), cast(index, SqlType.INT4, CastContext.ASSIGNMENT));
-        return Evaluator.foldNode(new Expr.Call(
-                Builtins.SUBSCRIPT, arguments, arguments.getFirst().type().elementType()));
+        return Subscripts.of(this, container, index);
     }
 
     /** A searched CASE. Without an ELSE, pass a NULL of unknown type. */
@@ -297,7 +272,7 @@ public final class Resolver {
     }
 
     /** A parameter's type has no collation, so one that is passed on as it is takes the default here. */
-    private Expr withDefaultCollation(Expr operand) {
+    Expr withDefaultCollation(Expr operand) {
         SqlType type = operand.type();
         return operand instanceof Expr.Param
                         && (type.isCollatable() || type.scalar().kind() == TypeKind.JSONB)
@@ -339,36 +314,6 @@ public final class Resolver {
     public static List<Signature> overloadsOf(String name) {
         return Stream.concat(PostgresOverloads.of(name).stream(), Builtins.signatures(name).stream())
                 .toList();
-    }
-
-    /** The arguments of a function in SQL as its body sees them: all with the call's collation, which is not explicit there. */
-    public List<Expr> asParameters(List<Expr> arguments) {
-        Collated common = conventions.collationOf(arguments);
-        if (common == null || !common.isOwn() || common.isConflict()) {
-            return arguments;
-        }
-        return arguments.stream()
-                .map(argument -> argument.type().isCollatable()
-                        ? Conventions.relabel(argument, argument.type().with(common.asColumn()))
-                        : argument)
-                .toList();
-    }
-
-    /** What a function's body gives, with the collation of these arguments, or else the default of the database that it comes from. */
-    public Expr asResult(Expr value, List<Expr> arguments) {
-        if (!value.type().isCollatable()) {
-            return value;
-        }
-        Collated common = conventions.collationOf(arguments);
-        if (common != null && common.isOwn()) {
-            return common.isConflict()
-                    ? value
-                    : Conventions.relabel(value, value.type().with(common));
-        }
-        Collated ofBody = value.type().scalar().collated();
-        return ofBody != null && ofBody.isOwn()
-                ? Conventions.relabel(value, value.type().with(conventions.defaultOf(List.of(value))))
-                : value;
     }
 
     /** A parameter with the type that it has been given since, or else the same. */

@@ -95,7 +95,7 @@ final class FunctionCalls {
         if (context.inlining.headerOf(function).isVolatile()) {
             scope.level().volatileCalls.or(Exprs.columns(context.subqueries.unguarded(result)));
         }
-        return context.resolver.asResult(result, arguments);
+        return context.resolver.callCollations().asResult(result, arguments);
     }
 
     /** The rows of a call in FROM, or nothing if the function gives one value. */
@@ -125,7 +125,9 @@ final class FunctionCalls {
                                 names,
                                 Lists.map(
                                         body.values(),
-                                        value -> context.resolver.asResult(value, isScalar ? arguments : List.of()))),
+                                        value -> context.resolver
+                                                .callCollations()
+                                                .asResult(value, isScalar ? arguments : List.of()))),
                         body.order())
                 .toInput(context, call.name().name());
         if (isScalar) {
@@ -213,7 +215,7 @@ final class FunctionCalls {
                         query,
                         function.writtenName(),
                         function.parameters(),
-                        context.resolver.asParameters(arguments),
+                        context.resolver.callCollations().asParameters(arguments),
                         function.columns()));
         // PostgreSQL parses a quoted body at each call.
         Supplier<Selection> withLiterals = () -> function.quoted()

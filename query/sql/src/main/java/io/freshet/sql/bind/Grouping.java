@@ -13,15 +13,12 @@ import io.freshet.expr.aggregate.AggregateKind;
 import io.freshet.plan.AggregateCall;
 import io.freshet.sql.rel.ColumnIds;
 import io.freshet.sql.rel.Conditions;
-import io.freshet.sql.rel.Extension;
 import io.freshet.sql.rel.Lists;
-import io.freshet.sql.rel.Rel;
 import io.freshet.sql.rel.Sort;
 import io.freshet.sql.rel.Subquery;
 import io.freshet.sql.rel.WrittenCalls;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -33,11 +30,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 
 /**
- * A query level's GROUP BY. It first rewrites the level's expressions to read the groups, and then builds the
- * aggregates. A key that is a plain column keeps its identity, so subqueries that use it need no rewriting.
+ * A query level's GROUP BY. It rewrites the level's expressions to read the {@link Groups}.
+ * A key that is a plain column keeps its identity, so subqueries that use it need no rewriting.
  */
 final class Grouping {
     private final Context context;
@@ -381,74 +377,8 @@ final class Grouping {
         return keys.computeIfAbsent(key, this::columnFor);
     }
 
-    /** The groups of the input: a column for each key, aggregate and call of GROUPING. */
-    Rel over(Rel input, List<Sort> arrival) {
-        List<Expr> evaluated = new ArrayList<>(keys.keySet());
-        for (Level.Aggregation aggregation : level.aggregates.keySet()) {
-            evaluated.addAll(aggregation.call().arguments());
-            evaluated.add(aggregation.call().filter());
-            aggregation.order().forEach(sort -> evaluated.add(sort.value()));
-        }
-        Extension extension = new Extension(context.subqueries.attach(input, evaluated), context.ids);
-        List<Sort> ties = Orders.then(
-                arrival,
-                Orders.liningUp(level.aggregates.keySet().stream()
-                        .map(Level.Aggregation::call)
-                        .filter(Grouping::listsEveryRow)
-                        .toList()));
-        List<AggregateCall> calls = new ArrayList<>();
-        for (Level.Aggregation aggregation : level.aggregates.keySet()) {
-            AggregateCall c = aggregation.call();
-            List<Sort> order = listsEveryRow(c) ? Orders.then(aggregation.order(), ties) : aggregation.order();
-            calls.add(new AggregateCall(
-                    c.kind(), c.arguments(), c.distinct(), c.filter(), extension.keys(order), c.type()));
-        }
-        Rel rows = extension.rel();
-        List<Column> columns = Stream.of(keys.values(), level.aggregates.values(), level.groupings.values())
-                .flatMap(Collection::stream)
-                .toList();
-        List<Rel> branches = Lists.map(sets, set -> groups(rows, set, calls, columns));
-        return branches.size() == 1 ? branches.getFirst() : Rel.union(branches, columns);
-    }
-
-    private static boolean listsEveryRow(AggregateCall call) {
-        return !call.distinct() && (call.kind() == AggregateKind.ARRAY_AGG || call.kind() == AggregateKind.STRING_AGG);
-    }
-
-    /** The keys that PostgreSQL has to sort by, since it hashes no groups for an aggregate with DISTINCT or an order. */
-    List<Expr> sortedKeys() {
-        boolean sorts = level.aggregates.keySet().stream()
-                .anyMatch(aggregation ->
-                        aggregation.call().distinct() || !aggregation.order().isEmpty());
-        return sorts ? List.copyOf(keys.values()) : List.of();
-    }
-
-    /** What is left of the input's order among the groups. With {@code whole}, no two groups of a set tie in it. */
-    List<Sort> orderAfter(List<Sort> arrival, boolean whole) {
-        List<Sort> kept = sets.size() > 1 ? List.of() : Orders.among(arrival, keys.keySet());
-        return Orders.then(
-                Lists.map(kept, sort -> sort.map(this::columnOf)),
-                whole ? Orders.ascending(Lists.map(List.copyOf(keys.values()), Orders::sortable)) : List.of());
-    }
-
-    private Rel groups(Rel rows, Set<Expr> set, List<AggregateCall> calls, List<Column> columns) {
-        List<Expr> present = List.copyOf(set);
-        List<Column> results = List.copyOf(level.aggregates.values());
-        Rel groups = present.isEmpty() && calls.isEmpty()
-                ? Rel.UNIT
-                : rows.aggregate(
-                        present, calls, Lists.concat(Lists.<Expr, Column>map(present, this::columnOf), results));
-        List<Expr> values = new ArrayList<>();
-        keys.forEach((key, column) -> values.add(set.contains(key) ? column : Exprs.nullOf(column.type())));
-        values.addAll(results);
-        for (List<Expr> arguments : level.groupings.keySet()) {
-            int absent = 0;
-            for (Expr argument : arguments) {
-                absent = absent << 1 | (set.contains(asKey.apply(argument)) ? 0 : 1);
-            }
-            values.add(Exprs.int4(absent));
-        }
-        return groups.project(values, columns);
+    Groups groups() {
+        return new Groups(context, level, asKey, sets, keys);
     }
 
     private Column columnOf(Expr key) {

@@ -130,8 +130,9 @@ final class SelectBinder {
         if (grouping != null) {
             // PostgreSQL doesn't look at the rows if no group can pass, so nothing in them can fail.
             boolean never = Conditions.forFilter(having, Rel.UNIT).equals(Exprs.FALSE);
-            rel = context.subqueries.filter(grouping.over(never ? rel.filter(Exprs.FALSE) : rel, arrival), having);
-            arrival = grouping.orderAfter(arrival, !sets.isEmpty());
+            rel = context.subqueries.filter(
+                    grouping.groups().over(never ? rel.filter(Exprs.FALSE) : rel, arrival), having);
+            arrival = grouping.groups().orderAfter(arrival, !sets.isEmpty());
         } else if (!sets.isEmpty()) {
             arrival = Orders.rowByRow(new Input(rel, scope.names(), arrival), context);
         }
@@ -145,7 +146,7 @@ final class SelectBinder {
                             grouping == null ? filtered.order() : arrival,
                             !level.windows.isEmpty(),
                             windows.sorts(),
-                            grouping == null ? List.of() : grouping.sortedKeys(),
+                            grouping == null ? List.of() : grouping.groups().sortedKeys(),
                             Field.values(fields),
                             sets,
                             order));

@@ -34,11 +34,11 @@ public final class MinFrontiers {
     /** Waits until {@link #minFrontier} has the positions of the sets of GTIDs that the session has given for these sources. */
     public CompletableFuture<Done> findPlaces(Job job, Settings settings, List<String> sources) {
         return Futures.inTurn(
-                settings.unfoundPlaces().entrySet().stream()
+                settings.minFrontier().unfoundPlaces().entrySet().stream()
                         .filter(place -> sources.contains(place.getKey()))
                         .toList(),
                 place -> positionOf(job, followed(place.getKey()), place.getValue())
-                        .thenAccept(position -> settings.noteFound(place.getKey(), position)));
+                        .thenAccept(position -> settings.minFrontier().noteFound(place.getKey(), position)));
     }
 
     /**
@@ -46,24 +46,24 @@ public final class MinFrontiers {
      * its positions to other commits.
      */
     public CompletableFuture<Done> checkHistories(Job job, Settings settings, Supplier<List<String>> read) {
-        return settings.unfoundPlaces().isEmpty()
+        return settings.minFrontier().unfoundPlaces().isEmpty()
                 ? checkPositions(job, settings, read)
                 : findPlaces(job, settings, read.get()).thenCompose(_ -> checkPositions(job, settings, read));
     }
 
     private CompletableFuture<Done> checkPositions(Job job, Settings settings, Supplier<List<String>> read) {
-        if (settings.uncheckedSources().isEmpty()
+        if (settings.minFrontier().uncheckedSources().isEmpty()
                 || cluster.catalog().followed().isEmpty()) {
             return Futures.done();
         }
         List<SourceDef> unchecked = read.get().stream()
-                .filter(settings.uncheckedSources()::contains)
+                .filter(settings.minFrontier().uncheckedSources()::contains)
                 .flatMap(source -> cluster.catalog().followed(source).stream())
                 .toList();
         return Futures.inTurn(unchecked, source -> {
             CompletableFuture<Boolean> checked = job.newWait();
             cluster.capture(source).checkHistory(checked);
-            return checked.thenRun(() -> settings.noteChecked(source.name()));
+            return checked.thenRun(() -> settings.minFrontier().noteChecked(source.name()));
         });
     }
 
@@ -73,7 +73,7 @@ public final class MinFrontiers {
      * @throws SqlException 72000 if it is from before the sources were restored
      */
     public Frontier minFrontier(Settings settings) {
-        Frontier frontier = settings.minFrontier();
+        Frontier frontier = settings.minFrontier().known();
         cluster.history().checkReachable(frontier);
         if (frontier.sources().isEmpty()) {
             return frontier;

@@ -2,30 +2,19 @@ package io.freshet.gateway.query;
 
 import io.freshet.catalog.FollowedTables;
 import io.freshet.catalog.Premise;
-import io.freshet.catalog.ViewDef;
 import io.freshet.core.Check;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.core.row.Allowance;
 import io.freshet.core.row.RowBatch;
-import io.freshet.dataflow.optimize.ScanSize;
-import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.eval.Bindings;
-import io.freshet.expr.eval.Evaluator;
-import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
-import io.freshet.gateway.rows.ComputedRows;
-import io.freshet.gateway.rows.RowSource;
-import io.freshet.gateway.rows.Rows;
-import io.freshet.mirror.ViewRows;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.read.Conditions;
 import io.freshet.plan.read.Wanted;
 import io.freshet.source.Operation;
 import io.freshet.source.SourceProbe;
@@ -46,33 +35,26 @@ final class InputReader {
     private final Cluster cluster;
     private final Job job;
     private final ReadScope scope;
-    private final SystemRows system;
     private final Bindings bindings;
 
     private final CompiledQuery query;
     private final List<Input> inputs;
-    /** How many of its first rows the query needs. */
-    private final long limit;
 
     private final List<Input.View> views;
     private final List<Input.Table> tables;
     private final PrimaryAtMoment agreement;
+    private final InputOpener opener;
+    private final TransactionReads agreed;
 
     /** The source, if any, whose tables are read at its primary. Other tables are read from replicas. */
-    private @Nullable String primary;
+    @Nullable
+    String primary;
 
     /** The source whose primary could answer, but is spared a long scan. */
     private @Nullable String spared;
 
-    /** Where the replicas answer in place of that primary, if they do. */
-    private @Nullable Long pastPosition;
-
     /** Whether the last read at that primary has failed, before any other input was opened. */
-    private boolean failedAtPrimary;
-
-    private InputSizes sizes = InputSizes.UNKNOWN;
-
-    private List<Premise> names = List.of();
+    boolean failedAtPrimary;
 
     InputReader(
             Cluster cluster,
@@ -82,23 +64,23 @@ final class InputReader {
             CompiledQuery query,
             Bindings bindings,
             long limit) {
-        this.limit = limit;
         this.cluster = cluster;
         this.job = job;
         this.scope = scope;
-        this.system = system;
+        this.opener = new InputOpener(cluster, job, scope, system, query, bindings, limit);
         this.bindings = bindings;
         this.query = query;
         this.inputs = query.inputs;
         this.views = only(Input.View.class);
         this.tables = only(Input.Table.class);
         this.agreement = new PrimaryAtMoment(cluster, job, scope);
+        this.agreed = new TransactionReads(cluster, job, scope, query, views, tables, this);
         this.primary = choosePrimary();
     }
 
     /** Says by what names the query has found its views. */
     InputReader under(List<Premise> found) {
-        names = found;
+        opener.names = found;
         return this;
     }
 
@@ -142,10 +124,10 @@ final class InputReader {
         if (tables.isEmpty()
                 || (inputs.size() == 1
                         && (!mayMove || enough < Long.MAX_VALUE || InputSizes.hasEquality(tables.getFirst())))) {
-            return CompletableFuture.completedFuture(sizes);
+            return CompletableFuture.completedFuture(opener.sizes);
         }
         return InputSizes.of(cluster, job, tables).thenCompose(found -> {
-            sizes = found;
+            opener.sizes = found;
             Input.Table longOne = mayMove
                     ? tables.stream().filter(found::isLongScan).findFirst().orElse(null)
                     : null;
@@ -177,18 +159,18 @@ final class InputReader {
                     }
                     primary = null;
                     return InputSizes.of(cluster, job, tables).thenCompose(found -> {
-                        sizes = found;
+                        opener.sizes = found;
                         return read(enough);
                     });
                 })
                 .exceptionallyCompose(this::requireOneStateOfError)
-                .thenCompose(this::requireOneState);
+                .thenCompose(agreed::requireOneState);
     }
 
     /** An error that a row has caused is an answer too. */
     private CompletableFuture<List<Answer>> requireOneStateOfError(Throwable failure) {
         CompletableFuture<List<Answer>> failed = CompletableFuture.failedFuture(failure);
-        return Futures.isDataError(failure) ? requireOneState(List.of()).thenCompose(_ -> failed) : failed;
+        return Futures.isDataError(failure) ? agreed.requireOneState(List.of()).thenCompose(_ -> failed) : failed;
     }
 
     private CompletableFuture<List<Answer>> read(long enough) {
@@ -241,9 +223,9 @@ final class InputReader {
         Long position = mixed.pastPositions.get(source);
         if (position != null
                 && Frontier.of(source, position).covers(scope.minFrontier().restrict(List.of(source)))) {
-            pastPosition = position;
+            opener.pastPosition = position;
         }
-        return pastPosition != null;
+        return opener.pastPosition != null;
     }
 
     /** A retry locks what it reads. The keys of its write are not known yet, so it locks the whole table. */
@@ -273,7 +255,7 @@ final class InputReader {
 
     /** Reads the only view without waiting for a new moment, which takes the controller and the replicas, if its own will do. */
     private CompletableFuture<List<Answer>> openAsItStands(Map<Input, List<RowBatch>> fromPrimary, String present) {
-        return readView(new Input.View(views.getFirst().view(), Exprs.FALSE, Wanted.ALL), Exprs.TRUE, null)
+        return opener.readView(new Input.View(views.getFirst().view(), Exprs.FALSE, Wanted.ALL), Exprs.TRUE, null)
                 .thenCompose(none -> validAt(none.moment().frontier(), present))
                 // A row that the view fails on may have been mended since.
                 .exceptionally(_ -> Optional.empty())
@@ -333,7 +315,7 @@ final class InputReader {
                                     : agreeing(present, at.moment().frontier(), () -> openAll(fromPrimary, at)))
                             .whenComplete((_, failure) -> {
                                 if (failure == null || Futures.isDataError(failure)) {
-                                    noteReplicaReads(at.moment());
+                                    agreed.noteReplicaReads(at.moment());
                                 }
                             });
                 }));
@@ -366,71 +348,21 @@ final class InputReader {
         return new Origins(query.catalog(), query.views(), tablesOutside(present.equals(primary) ? present : null));
     }
 
-    private List<TableDef> tablesOutside(@Nullable String source) {
+    List<TableDef> tablesOutside(@Nullable String source) {
         return tables.stream()
                 .filter(table -> !table.source().equals(source))
                 .map(table -> table.scan().table())
                 .toList();
     }
 
-    private static void closeIfFailed(List<Answer> answers, @Nullable Throwable failure) {
+    static void closeIfFailed(List<Answer> answers, @Nullable Throwable failure) {
         if (failure != null) {
             answers.forEach(answer -> answer.rows().close());
         }
     }
 
-    private TableRead readOf(Input.Table table) {
+    TableRead readOf(Input.Table table) {
         return new TableRead(table, bindings);
-    }
-
-    /** Only the moment that has been answered at counts, and not one that was given up for a later one. */
-    private void noteReplicaReads(Moment moment) {
-        for (Input.Table table : tables) {
-            ReplicaReads earlier = isReadAtPrimary(table) ? null : scope.replicaReads();
-            if (earlier != null && cluster.catalog().followed(table.source()).isEmpty()) {
-                earlier.add(readOf(table), moment.frontier().position(table.source()));
-            }
-        }
-    }
-
-    /** Holds the answers back until they are known to agree with the transaction's earlier ones. */
-    private CompletableFuture<List<Answer>> requireOneState(List<Answer> answers) {
-        Snapshot snapshot = tables.isEmpty() && views.isEmpty() ? null : scope.snapshot();
-        if (snapshot == null) {
-            return CompletableFuture.completedFuture(answers);
-        }
-        return Futures.attempt(() -> {
-                    snapshot.noteNames(tables);
-                    return checkMixedReads(snapshot);
-                })
-                .thenCompose(_ -> noteSerialReads())
-                .thenApply(_ -> answers)
-                .whenComplete((_, failure) -> closeIfFailed(answers, failure));
-    }
-
-    private CompletableFuture<Done> noteSerialReads() {
-        SerialReads serial = scope.serialReads();
-        return serial == null
-                ? Futures.done()
-                : serial.add(job, tablesOutside(null), failedAtPrimary ? List.of() : query.behindViews());
-    }
-
-    private CompletableFuture<Done> checkMixedReads(Snapshot snapshot) {
-        MixedReads mixed = scope.mixedReads();
-        if (mixed == null) {
-            return Futures.done();
-        }
-        if (failedAtPrimary) {
-            tables.stream().filter(this::isReadAtPrimary).forEach(table -> mixed.add(readOf(table), true));
-            return mixed.check(job, scope, primary, true, snapshot.pinned());
-        }
-        if (!views.isEmpty()) {
-            mixed.addUnrepeatable();
-        }
-        // A statement with several kinds of input has shown that they all held at the moment.
-        boolean isAtPresent = views.isEmpty() && tables.stream().allMatch(this::isReadAtPrimary);
-        tables.forEach(table -> mixed.add(readOf(table), isAtPresent));
-        return mixed.check(job, scope, isAtPresent ? primary : null, false, snapshot.pinned());
     }
 
     /** The catalog is no older than the moment, so it knows of each copy of a PostgreSQL table that had ended by then. */
@@ -493,10 +425,10 @@ final class InputReader {
     private CompletableFuture<List<Answer>> openAll(
             Map<Input, List<RowBatch>> fromPrimary, Snapshot.@Nullable Pinned at) {
         if (inputs.size() == 1) {
-            return open(inputs.getFirst(), Exprs.TRUE, fromPrimary, at).thenApply(List::of);
+            return opener.open(inputs.getFirst(), Exprs.TRUE, fromPrimary, at).thenApply(List::of);
         }
         BiFunction<Input, Expr, CompletableFuture<Answer>> open =
-                (input, values) -> open(input, values, fromPrimary, at);
+                (input, values) -> opener.open(input, values, fromPrimary, at);
         return query.links.isEmpty()
                 ? Futures.all(inputs.stream()
                         .map(input -> open.apply(input, Exprs.TRUE))
@@ -510,111 +442,6 @@ final class InputReader {
                 query,
                 place -> inputs.get(place) instanceof Input.Table table && isReadAtPrimary(table)
                         ? 0
-                        : sizes.guess(inputs.get(place)));
-    }
-
-    /** @param values a condition without which the input's rows make no difference */
-    private CompletableFuture<Answer> open(
-            Input input, Expr values, Map<Input, List<RowBatch>> fromPrimary, Snapshot.@Nullable Pinned at) {
-        return switch (input) {
-            case Input.View view ->
-                job.mayBeHeldUpBy(readView(view, values, at), () -> isStalled(view.view()))
-                        .thenApply(read -> {
-                            job.memory().add(read.ownBytes());
-                            return new Answer(
-                                    new ComputedRows(read.rows()),
-                                    read.moment(),
-                                    ScanSize.giving(InputSizes.of(read.rows()), view.filter()));
-                        });
-            case Input.Table table
-            when (at == null && pastPosition == null) || fromPrimary.containsKey(table) -> {
-                List<RowBatch> rows = fromPrimary.getOrDefault(table, List.of());
-                yield CompletableFuture.completedFuture(
-                        new Answer(RowSource.of(rows), null, sizes.of(table).withGiven(InputSizes.of(rows))));
-            }
-            case Input.Table table -> {
-                ReplicaScan scan = readOf(table)
-                        .at(
-                                at == null
-                                        ? Check.notNull(pastPosition, "a position")
-                                        : at.moment().frontier().position(table.source()));
-                SqlState ifGone = scope.snapshot() == null ? SqlState.SNAPSHOT_TOO_OLD : SqlState.SERIALIZATION_FAILURE;
-                yield job.evaluate(() -> scan.narrowing(values))
-                        .thenApply(
-                                narrowing -> new Answer(scan.open(cluster, narrowing, ifGone), null, sizes.of(table)));
-            }
-            case Input.Computed relation ->
-                job.evaluate(() -> values(relation.arguments()))
-                        .thenCompose(arguments ->
-                                system.open(job, relation.schema(), relation.name(), arguments, relation.columns()))
-                        .thenCompose(rows -> plain(Rows.filter(rows, relation.width(), relation.filter(), bindings)));
-            case Input.Values fixed ->
-                job.evaluate(() -> compute(fixed))
-                        .thenCompose(rows -> plain(Rows.filter(rows, fixed.width(), fixed.filter(), bindings)));
-        };
-    }
-
-    private CompletableFuture<ViewRows> readView(Input.View input, Expr values, Snapshot.@Nullable Pinned at) {
-        if (at == null && cluster.catalog().replacements().isLeftBehind(input.view())) {
-            return job.sleep(Snapshot.RETRY_DELAY).thenCompose(_ -> readView(input, values, null));
-        }
-        return job.evaluate(() -> Conditions.narrowed(Constants.fixViewFilter(input.filter(), bindings), values))
-                // Reads that reach the mirror together share one confirmation.
-                .thenCompose(filter -> job.withOthers().thenApply(_ -> filter))
-                .thenCompose(filter -> cluster.stoppedReads()
-                        .watch(
-                                input.view(),
-                                at == null ? null : at.moment().frontier(),
-                                isToldToWait(input.view()),
-                                job.await(askMirror(input, filter, at))))
-                .thenApply(rows -> cluster.unlessFuture(input.view(), rows));
-    }
-
-    private CompletableFuture<ViewRows> askMirror(Input.View input, Expr filter, Snapshot.@Nullable Pinned at) {
-        return at == null
-                ? cluster.mirror()
-                        .read(
-                                input.view(),
-                                filter,
-                                input.wanted(limit),
-                                cluster.names().atLeast(names, leastFrontier()),
-                                cluster.env())
-                : at.pin().read(input.view(), filter, input.wanted(limit));
-    }
-
-    /** A moment holds the session's commits anyway. */
-    private Frontier leastFrontier() {
-        OwnCommits own = scope.ownCommits();
-        return own == null || own.isEmpty()
-                ? scope.minFrontier()
-                : scope.minFrontier().join(own.to(query.behindViews()));
-    }
-
-    private boolean isStalled(ViewDef view) {
-        return cluster.controller().waitingFor(view.id()) != null;
-    }
-
-    private boolean isToldToWait(ViewDef view) {
-        return view.sources().stream().anyMatch(scope.minFrontier()::has);
-    }
-
-    private RowSource compute(Input.Values input) {
-        RowBatch.Builder batch = RowBatch.builder();
-        for (List<Evaluator> row : input.rows()) {
-            batch.add(1, Allowance.within(() -> Constants.encode(new Bindings(values(row), bindings.nowMicros()))));
-            Rows.checkMemory(batch.byteSize());
-        }
-        job.memory().add(batch.byteSize());
-        return RowSource.of(List.of(batch.build()));
-    }
-
-    private List<Datum> values(List<Evaluator> expressions) {
-        return expressions.stream()
-                .map(expression -> expression.value(bindings))
-                .toList();
-    }
-
-    private static CompletableFuture<Answer> plain(RowSource rows) {
-        return CompletableFuture.completedFuture(new Answer(rows, null));
+                        : opener.sizes.guess(inputs.get(place)));
     }
 }

@@ -167,7 +167,7 @@ final class FollowedNames {
     /** A source that is behind is waited for only if the session asks for that, or its primary doesn't validate the names. */
     private CompletableFuture<Done> catchUp(Job job, UsedNames names, Moment fresh) {
         String source = names.source().name();
-        if (session.settings.unfoundPlaces().containsKey(source)) {
+        if (session.settings.minFrontier().unfoundPlaces().containsKey(source)) {
             return session.cluster
                     .minFrontiers()
                     .findPlaces(job, session.settings, List.of(source))

@@ -48,6 +48,7 @@ public final class Settings implements AutoCloseable {
 
     private final Set<Setting> unreported = EnumSet.allOf(Setting.class);
 
+    private final MinFrontier minFrontier = new MinFrontier();
     private final Claim memory = new Claim();
 
     /** Of what has been set since {@link #takeNewBytes}: the latest two maps, and all the values. */
@@ -62,10 +63,6 @@ public final class Settings implements AutoCloseable {
     private @Nullable String zone;
     private @Nullable String role;
     private List<String> searchPath = Catalog.DEFAULT_PATH;
-    private LeastFrontier least = LeastFrontier.parse("");
-    private Map<String, String> unfoundPlaces = Map.of();
-    private Frontier minFrontier = Frontier.EMPTY;
-    private List<String> uncheckedSources = List.of();
 
     /** Starts from a client's startup parameters, which must all be settings. */
     public Settings(Map<String, String> requested, Predicate<String> isSource) {
@@ -272,35 +269,13 @@ public final class Settings implements AutoCloseable {
         return searchPath;
     }
 
-    public Frontier minFrontier() {
+    public MinFrontier minFrontier() {
         return minFrontier;
     }
 
     /** Has the session's later reads reflect this frontier too. */
     public void raiseMinFrontier(Frontier reached) {
-        set(Setting.MIN_FRONTIER.sqlName(), least.join(reached).toString(), false);
-    }
-
-    /** By source, the sets of GTIDs in the setting that {@link #minFrontier} does not have yet. */
-    public Map<String, String> unfoundPlaces() {
-        return unfoundPlaces;
-    }
-
-    public void noteFound(String source, long position) {
-        Map<String, String> others = new HashMap<>(unfoundPlaces);
-        others.remove(source);
-        unfoundPlaces = others;
-        minFrontier = minFrontier.join(Frontier.of(source, position));
-    }
-
-    /** The sources of {@link #minFrontier} whose histories have not been checked since it was set. */
-    public List<String> uncheckedSources() {
-        return uncheckedSources;
-    }
-
-    public void noteChecked(String source) {
-        uncheckedSources =
-                uncheckedSources.stream().filter(other -> !other.equals(source)).toList();
+        set(Setting.MIN_FRONTIER.sqlName(), minFrontier.joinedWith(reached), false);
     }
 
     public Prepare prepare() {
@@ -342,17 +317,7 @@ public final class Settings implements AutoCloseable {
         zone = SessionZones.unlessUtc(get(Setting.TIME_ZONE));
         readOnlyByDefault = get(Setting.DEFAULT_READ_ONLY).equals("on");
         LeastFrontier asked = LeastFrontier.parse(get(Setting.MIN_FRONTIER));
-        if (!asked.equals(least)) {
-            Frontier positions = asked.positions().withoutLabels();
-            uncheckedSources = positions.sources().stream()
-                    .filter(source -> uncheckedSources.contains(source)
-                            || !minFrontier.has(source)
-                            || minFrontier.position(source) != positions.position(source))
-                    .toList();
-            least = asked;
-            unfoundPlaces = asked.places();
-            minFrontier = positions;
-        }
+        minFrontier.use(asked);
     }
 
     /** A name with a dot is an application's own, unless it could be a misspelling of one of Freshet's. */

@@ -17,7 +17,6 @@ import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.statement.Statements;
 import io.freshet.plan.TableDef;
 import io.freshet.sql.rel.Lists;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -29,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The DDL of one transaction, laid over the cluster's catalog until it commits. */
 public final class Definitions {
-    private static final Duration POLL_PERIOD = Duration.ofMillis(5);
 
     private final Cluster cluster;
 
@@ -38,7 +36,7 @@ public final class Definitions {
     private final TableFences fences;
     private final ReplacedViews replaced;
     private final PreparedViews prepared;
-    private final List<Long> droppedViews = new ArrayList<>();
+    private final DroppedViews dropped;
 
     /** The gateways that may still honour a right which the commit has taken away. */
     private final List<String> unreached = new ArrayList<>();
@@ -59,6 +57,7 @@ public final class Definitions {
         this.visible = base;
         this.replaced = new ReplacedViews(cluster);
         this.prepared = new PreparedViews(cluster);
+        this.dropped = new DroppedViews(cluster);
     }
 
     Catalog catalog() {
@@ -196,7 +195,7 @@ public final class Definitions {
             } else if (change instanceof CatalogChange.ReplaceView(ViewDef view)) {
                 replaced.add(view);
             } else if (change instanceof CatalogChange.DropView(long relation)) {
-                base.viewOfRelation(relation).ifPresent(view -> droppedViews.add(view.id()));
+                base.viewOfRelation(relation).ifPresent(dropped::add);
                 replaced.remove(relation);
             }
             change.ruledTable()
@@ -362,11 +361,10 @@ public final class Definitions {
                         .thenCompose(_ -> CompletableFuture.<Catalog>failedFuture(failure)))
                 .thenCompose(changed -> {
                     prepared.forget();
-                    // The stores go on having those that are kept.
-                    droppedViews.removeIf(view -> changed.view(view).isPresent());
+                    dropped.forgetKeptIn(changed);
                     return fences.lift(job, changed);
                 })
-                .thenCompose(_ -> awaitViewsGone(job))
+                .thenCompose(_ -> dropped.awaitGone(job))
                 .thenCompose(_ -> replaced.awaitSwitch(job, CatalogChange.onlyReplace(guarded())));
     }
 
@@ -385,19 +383,5 @@ public final class Definitions {
 
     List<String> unreached() {
         return unreached;
-    }
-
-    /**
-     * The stores hear of a drop after the controller has committed it. Until they have, a gateway that has not heard
-     * either could still read the view, so the client is not told yet. The drop stands even if it stops waiting.
-     */
-    private CompletableFuture<Done> awaitViewsGone(Job job) {
-        return Futures.repeat(() -> droppedViews.isEmpty()
-                        ? Futures.stop()
-                        : job.await(cluster.mirror().statuses())
-                                .thenCompose(stored -> droppedViews.stream().anyMatch(stored::containsKey)
-                                        ? Futures.againAfter(job.sleep(POLL_PERIOD))
-                                        : Futures.stop()))
-                .exceptionally(_ -> Done.DONE);
     }
 }

@@ -27,12 +27,10 @@ import io.freshet.runtime.net.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -55,7 +53,7 @@ public final class ControllerClient {
     private final LeaderLink<Watch.Request, Watch.Event> watch;
     private final LagClock clock;
     private final FutureTime futureTime;
-    private final SequencedMap<Frontier, CompletableFuture<Optional<Moment>>> undated = new LinkedHashMap<>();
+    private final FrontierDates dates;
     private @Nullable CatalogWriter writer;
     private @Nullable Bookmark catalogKnownAt;
     private volatile Map<Long, ViewLoad> viewLoads = Map.of();
@@ -71,6 +69,7 @@ public final class ControllerClient {
         this.clock = new LagClock(env);
         this.futureTime = new FutureTime(env);
         this.calls = new LeaderClient<>(env, voters, ControllerCalls.PROTOCOL);
+        this.dates = new FrontierDates(env, calls, READ_TIMEOUT);
         this.watch = new LeaderLink<>(env, voters, Watch.PROTOCOL, new Watcher());
     }
 
@@ -232,33 +231,9 @@ public final class ControllerClient {
         return viewLoads.get(view);
     }
 
-    /**
-     * Gives the last moment that had this frontier, if the controller still keeps one and can be reached. A lost gateway's subscribers
-     * may all ask at once, so the controller is asked one question at a time.
-     */
+    /** Gives the last moment that had this frontier, if the controller still keeps one and can be reached. */
     public CompletableFuture<Optional<Moment>> momentAt(Frontier frontier) {
-        return CompletableFuture.completedFuture(frontier)
-                .thenComposeAsync(
-                        _ -> {
-                            if (undated.isEmpty()) {
-                                env.execute(this::dateNext);
-                            }
-                            return undated.computeIfAbsent(frontier, _ -> new CompletableFuture<>());
-                        },
-                        env);
-    }
-
-    private void dateNext() {
-        calls.callIdempotent(new ControllerCalls.FindMoment(undated.firstEntry().getKey()), READ_TIMEOUT, outcome -> {
-            CompletableFuture<Optional<Moment>> asked = undated.pollFirstEntry().getValue();
-            if (!undated.isEmpty()) {
-                env.execute(this::dateNext);
-            }
-            asked.complete(
-                    outcome instanceof Outcome.Done<Reply>(ControllerCalls.FoundMoment found)
-                            ? Optional.ofNullable(found.moment())
-                            : Optional.empty());
-        });
+        return dates.momentAt(frontier);
     }
 
     /** Asks after sources that a fresh moment lacked. The catalog has all that the answer's moment holds. */
