@@ -6,11 +6,10 @@ import io.freshet.mysql.server.Session;
 import io.freshet.mysql.server.Sessions;
 import io.freshet.mysql.server.Settings;
 import io.freshet.mysql.server.Sighting;
+import io.freshet.runtime.real.Polling;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Watches one server, on a thread of its own, so that a silent one holds nothing else up. */
@@ -23,10 +22,9 @@ final class Lookout {
 
     private final ServerUrl server;
     private final Sessions sessions;
-    private final Semaphore pokes = new Semaphore(0);
+    final Polling polling = new Polling(PERIOD);
     private @Nullable Sighting latest;
     private String failure = "";
-    private long finishedNanos = System.nanoTime();
 
     /** What a new login has last found, and when it began. */
     private volatile @Nullable Review review;
@@ -49,7 +47,7 @@ final class Lookout {
             try (Session session = sessions.open(server, TIMEOUT)) {
                 long openedAt = System.nanoTime();
                 Settings first = Settings.of(session, server.database());
-                for (; ; rest()) {
+                for (; ; polling.rest()) {
                     Review last = review;
                     boolean reviewed = last != null && last.atNanos - openedAt > 0;
                     Sighting seen =
@@ -90,28 +88,9 @@ final class Lookout {
         return Confidential.mark(server) + " does not answer" + failure;
     }
 
-    /** Has the server asked at once. */
-    void poke() {
-        pokes.release();
-    }
-
-    /** Waits until the server has answered or refused a question that was asked after {@code nanos}, or until the deadline. */
-    synchronized void await(long nanos, long deadline) throws InterruptedException {
-        while (finishedNanos - nanos < 0 && deadline - System.nanoTime() > 0) {
-            TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
-        }
-    }
-
     private synchronized void finish(@Nullable Sighting seen, String failed, long askedAt) {
         latest = seen;
         failure = failed;
-        finishedNanos = askedAt;
-        notifyAll();
-    }
-
-    private void rest() throws InterruptedException {
-        if (pokes.tryAcquire(PERIOD.toNanos(), TimeUnit.NANOSECONDS)) {
-            pokes.drainPermits();
-        }
+        polling.finished(askedAt);
     }
 }

@@ -30,9 +30,9 @@ record Servers(List<Lookout> lookouts) {
 
     private Survey ask(Function<Lookout, Duration> patience) throws InterruptedException {
         long now = System.nanoTime();
-        lookouts.forEach(Lookout::poke);
+        lookouts.forEach(lookout -> lookout.polling.poke());
         for (Lookout lookout : lookouts) {
-            lookout.await(now, now + patience.apply(lookout).toNanos());
+            lookout.polling.await(now, now + patience.apply(lookout).toNanos());
         }
         return since(now);
     }

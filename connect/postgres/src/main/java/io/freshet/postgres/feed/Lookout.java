@@ -12,12 +12,11 @@ import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
 import io.freshet.postgres.server.Timeline;
+import io.freshet.runtime.real.Polling;
 import java.net.NoRouteToHostException;
 import java.net.SocketTimeoutException;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +40,7 @@ final class Lookout {
     private final LeaderMark mark;
     private final Hold hold;
     private final Runnable onLost;
-    private final Semaphore pokes = new Semaphore(0);
+    final Polling polling = new Polling(PERIOD);
     private final Alternation alternation = new Alternation();
     private long watches = INHERITED;
     private @Nullable Session inherited;
@@ -49,7 +48,6 @@ final class Lookout {
     private @Nullable Sighting latest;
     private @Nullable String failure;
     private volatile boolean silent;
-    private long finishedNanos = System.nanoTime();
     private long sweepAtNanos = System.nanoTime();
 
     /** @param onLost called when the address moves or the session breaks, unless the server is shutting down and will end the others itself */
@@ -83,7 +81,7 @@ final class Lookout {
                     throw new SQLException(Prerequisites.BALANCED);
                 }
                 current = new Watch(watches, session);
-                for (Sighting last = null; ; rest()) {
+                for (Sighting last = null; ; polling.rest()) {
                     if (moved.get() != null) {
                         throw moved.get();
                     }
@@ -101,7 +99,7 @@ final class Lookout {
                 if (e instanceof Sessions.Moved || !sessions.isShuttingDown(server, e)) {
                     onLost.run();
                 }
-                rest();
+                polling.rest();
             }
         }
     }
@@ -134,19 +132,6 @@ final class Lookout {
         } catch (SQLException e) {
             return false;
         }
-    }
-
-    /** Has the server asked at once. */
-    void poke() {
-        pokes.release();
-    }
-
-    /** Waits until the server has answered or refused a question asked after {@code nanos}, and says whether that was by the deadline. */
-    synchronized boolean await(long nanos, long deadline) throws InterruptedException {
-        while (finishedNanos - nanos < 0 && deadline - System.nanoTime() > 0) {
-            TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
-        }
-        return finishedNanos - nanos >= 0;
     }
 
     private Session begin() throws SQLException, InterruptedException {
@@ -217,13 +202,6 @@ final class Lookout {
     private synchronized void finish(@Nullable Sighting seen, @Nullable String failed, long askedAt) {
         latest = seen;
         failure = failed;
-        finishedNanos = askedAt;
-        notifyAll();
-    }
-
-    private void rest() throws InterruptedException {
-        if (pokes.tryAcquire(PERIOD.toNanos(), TimeUnit.NANOSECONDS)) {
-            pokes.drainPermits();
-        }
+        polling.finished(askedAt);
     }
 }

@@ -89,7 +89,7 @@ final class Servers {
         for (Lookout lookout : awaited) {
             boolean finished = false;
             while (!finished && since(askedAt).answering().stream().allMatch(Sighting::standby)) {
-                finished = lookout.await(askedAt, System.nanoTime() + BESIDE_A_PRIMARY.toNanos());
+                finished = lookout.polling.await(askedAt, System.nanoTime() + BESIDE_A_PRIMARY.toNanos());
             }
         }
         if (since(askedAt).answering().stream().allMatch(Sighting::standby) && hasAnyComeBack(awaited)) {
@@ -161,9 +161,9 @@ final class Servers {
 
     private static long ask(Collection<Lookout> some, Duration patience) throws InterruptedException {
         long now = System.nanoTime();
-        some.forEach(Lookout::poke);
+        some.forEach(lookout -> lookout.polling.poke());
         for (Lookout lookout : some) {
-            lookout.await(now, now + patience.toNanos());
+            lookout.polling.await(now, now + patience.toNanos());
         }
         return now;
     }

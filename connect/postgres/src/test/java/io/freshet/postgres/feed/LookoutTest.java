@@ -39,7 +39,7 @@ class LookoutTest {
                 });
                 long deadline = System.nanoTime() + Duration.ofSeconds(30).toNanos();
                 while (lookout.latest() == null && System.nanoTime() - deadline < 0) {
-                    lookout.await(System.nanoTime(), deadline);
+                    lookout.polling.await(System.nanoTime(), deadline);
                 }
                 watching.interrupt();
 
