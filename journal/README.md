@@ -8,6 +8,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [The first version, and what changed since](first-version.md)
 - [What each release fixed](fixes-by-release.md)
 - [The shape of the manual](shape-of-the-manual.md)
+- [Modules, words and repeated code](layout-and-words.md)
 - [Checks of the promises](promise-checks.md)
 - [What the fixes since 0.4.0 cost](cost-of-correctness.md)
 - [Where the time goes](where-the-time-goes.md)
@@ -94,6 +95,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 
 - [A catalog of entries, checked once](catalog-of-entries.md)
 - [Switching a view and its dependents at one moment](replacing-views.md)
+- [One switch at a time](one-switch-at-a-time.md)
 - [A name passes to another view at one moment](renaming-at-one-moment.md)
 - [Plain views, functions and owners](plain-views-and-owners.md)
 - [The system catalogs are complete, and computed from one image](system-catalogs.md)
