@@ -81,8 +81,20 @@ public record SinkState(
                         sink.gateway,
                         sink.frontier,
                         sink.lagMs,
-                        sink.waitingFor == null ? null : user.sees(catalog, sink.waitingFor)))
+                        sink.reasonSeenBy(user, catalog)))
                 .toList();
+    }
+
+    /** The details follow a colon. They can quote a row, so they are only for those who may read the view. */
+    private @Nullable String reasonSeenBy(User user, Catalog catalog) {
+        if (waitingFor == null) {
+            return null;
+        }
+        return user.sees(
+                catalog,
+                user.mayRead(catalog, relation)
+                        ? waitingFor
+                        : waitingFor.replaceFirst("(?s): .*", ": " + Confidential.mark("")));
     }
 
     private static SinkState of(Cluster cluster, SinkDef sink, ViewDef view, @Nullable SinkStatus status) {

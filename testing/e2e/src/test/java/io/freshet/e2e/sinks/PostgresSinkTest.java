@@ -121,6 +121,11 @@ class PostgresSinkTest {
         trial.sql("INSERT INTO orders.twice VALUES (11, 7, 'other'), (12, 12, 'held back')");
         trial.awaitReason("twice", "several rows have (k)=(7)");
         assertThat(target("SELECT count(*) FROM twice")).containsExactly("10");
+        String reason = "SELECT waiting_for FROM freshet.sinks WHERE name = 'twice'";
+        trial.sql("CREATE ROLE watcher IN ROLE pg_monitor");
+        assertThat(trial.sql("SET ROLE watcher", reason)).containsExactly("its key to be unique: [hidden]");
+        assertThat(trial.sql("GRANT SELECT ON twice TO watcher", "SET ROLE watcher", reason))
+                .containsExactly("its key to be unique: several rows have (k)=(7)");
         trial.sql(sink("twice_new", "twice", "twice_new", "k"));
         trial.awaitReason("twice_new", "several rows have (k)=(7)");
         assertThat(target("SELECT count(*) FROM twice_new")).containsExactly("0");
