@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /**
@@ -35,6 +36,9 @@ final class BigStep {
 
     private static final int LEAST_BATCHES_A_TASK = 16;
 
+    /** A lookup by key mostly costs less than waking a thread and the loop for it, and a switch has thousands at once. */
+    private static final int LOOKUPS_A_TASK = 16;
+
     /** One topic's answer to come. */
     private record Order(Query query, BooleanSupplier isWanted, CompletableFuture<List<RowBatch>> answer) {}
 
@@ -48,6 +52,7 @@ final class BigStep {
     private final boolean isFirstScan;
 
     private final List<Order> dealt = new ArrayList<>();
+    private final List<Order> byKey = new ArrayList<>();
 
     BigStep(Env env, Changes difference) {
         this(env, difference, MOST_COLLECTED_BYTES, true);
@@ -68,6 +73,7 @@ final class BigStep {
         for (Topic topic : topics) {
             SharedAnswer.send(isWanted -> step.order(topic.filter(), isWanted), moment, topic.subscribers());
         }
+        step.byKey.stream().gather(Gatherers.windowFixed(LOOKUPS_A_TASK)).forEach(step::lookUpAll);
         if (!step.dealt.isEmpty()) {
             step.dealAll(() -> {});
         }
@@ -77,8 +83,10 @@ final class BigStep {
         Order order = new Order(new Query(filter, difference, Changes.NONE), isWanted, new CompletableFuture<>());
         boolean isKeyed = !filter.keyColumns().isEmpty();
         boolean isIndexed = order.query.isIndexed();
-        if (isIndexed || (!isKeyed && !filter.hasResidual())) {
-            env.pool().execute(Pool.Priority.BULK, () -> lookUp(order));
+        if (isIndexed && !isFirstScan && !filter.hasResidual()) {
+            byKey.add(order);
+        } else if (isIndexed || (!isKeyed && !filter.hasResidual())) {
+            lookUpAll(List.of(order));
         } else if (isKeyed || filter.regions() != null) {
             dealt.add(order);
         } else {
@@ -87,15 +95,22 @@ final class BigStep {
         return order.answer;
     }
 
-    /** Without a residual it is always brief, so it may share the pool's threads. */
-    private void lookUp(Order order) {
+    private void lookUpAll(List<Order> orders) {
+        env.pool().execute(Pool.Priority.BULK, () -> {
+            List<Runnable> endings = orders.stream().map(this::lookUp).toList();
+            env.execute(() -> endings.forEach(Runnable::run));
+        });
+    }
+
+    /** Without a residual it is always brief, so it may share the pool's threads. The result is for the loop to run. */
+    private Runnable lookUp(Order order) {
         Supplier<List<RowBatch>> answer = () -> order.query.answerWithin(env, collectedBytes);
         try {
             Optional<List<RowBatch>> rows =
                     order.query.filter().hasResidual() ? new Effort().ifLight(answer) : Optional.of(answer.get());
-            env.execute(() -> rows.ifPresentOrElse(order.answer::complete, () -> runAlone(order)));
+            return () -> rows.ifPresentOrElse(order.answer::complete, () -> runAlone(order));
         } catch (SqlException e) {
-            env.execute(() -> order.answer.completeExceptionally(e));
+            return () -> order.answer.completeExceptionally(e);
         }
     }
 
