@@ -84,6 +84,9 @@ The first makes each step touch a bundle for one row, if times are far out of or
 | 5 s | 21 | 6.6 | 1.4 |
 | 5 minutes | 14 | 10.7 | 8.6 |
 
+Waiting for merges has a price. At first a table that was not merged waited for the next order, and under `INSERT`s of 3,000 or 20,000 rows with no pause, expiry took only 5,000 to 13,000 rows a second.
+It now looks again every 2 ms, and takes 14,000 to 17,000, where the old code took 13,000 to 23,000. Those are single runs of 12 s on a busy machine. Several such writers outran both, since expiry makes one commit of 512 rows at a time.
+
 Rows that a rollup fails on are the exception. To start each step before them would cost what stays, and late rows could keep a pass from ever getting past them.
 
 ## What it costs

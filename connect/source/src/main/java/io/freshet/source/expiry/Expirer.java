@@ -4,6 +4,7 @@ import io.freshet.catalog.ExpiryRule;
 import io.freshet.source.ExpiryOrder;
 import io.freshet.source.state.Database;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the rows that the controller's latest {@link ExpiryOrder} lets go, a commit's worth at a time and each table in its turn. */
 public final class Expirer {
+    /** Big transactions that follow each other leave the index whole only briefly. */
+    private static final Duration INDEX_POLL = Duration.ofMillis(2);
+
     private final Database database;
     private final Runnable onIndexStarted;
     private final MeterRegistry metrics;
@@ -22,6 +26,8 @@ public final class Expirer {
     private Map<Long, TableExpiry> byTable = new LinkedHashMap<>();
     /** Those that may have rows to let go. */
     private final Set<TableExpiry> due = new LinkedHashSet<>();
+
+    private boolean awaitsIndex;
 
     /**
      * One commit: deletes, and what they add to rollups. All of it must be made, from the old rows that it has, or none.
@@ -68,6 +74,7 @@ public final class Expirer {
      * @return null if none of them can go
      */
     public @Nullable Step next(int mostRows, Predicate<ExpiryRule> allowed) {
+        awaitsIndex = false;
         Iterator<TableExpiry> first = due.iterator();
         if (!first.hasNext()) {
             return null;
@@ -77,7 +84,8 @@ public final class Expirer {
         if (!table.mayHaveWork() || !allowed.test(table.rule())) {
             return null;
         }
-        Step step = table.next(mostRows);
+        awaitsIndex = !table.isIndexed();
+        Step step = awaitsIndex ? null : table.next(mostRows);
         if (step == null) {
             goOnWith(table);
             return null;
@@ -86,6 +94,11 @@ public final class Expirer {
             step.onMade.run();
             goOnWith(table);
         });
+    }
+
+    /** How long to wait after {@link #next} has given nothing. */
+    public Duration rest() {
+        return awaitsIndex ? INDEX_POLL : Duration.ZERO;
     }
 
     private void goOnWith(TableExpiry table) {

@@ -71,15 +71,17 @@ final class TableExpiry {
         nowMicros = unixMicros;
     }
 
-    /** Begins a pass, if one is due. Until the index has every row, it can't tell which are the oldest. */
+    /** Begins a pass, if one is due. */
     boolean mayHaveWork() {
         Table table = database.find(rule.table().id());
         pass = pass.at(nowMicros);
-        return hasMore()
-                && table != null
-                && table.rowCount() > 0
-                && indexOf(table).isBuilt()
-                && table.isMerged();
+        return hasMore() && table != null && table.rowCount() > 0;
+    }
+
+    /** Whether the index has every row, without which it can't tell the oldest. It is started if need be. */
+    boolean isIndexed() {
+        Table table = database.table(rule.table().id());
+        return indexOf(table).isBuilt() && table.isMerged();
     }
 
     /** Whether a pass is under way. */

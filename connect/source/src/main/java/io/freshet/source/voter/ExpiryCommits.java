@@ -55,7 +55,7 @@ final class ExpiryCommits {
         }
         Expirer.Step step = expirer.next(ROWS, rule -> rule.written().allMatch(this::isCurrent));
         if (step == null || !lane.allowsOwn(other -> other.isTouchedBy(Changes.of(step.changes())))) {
-            env.schedule(Duration.ZERO, this::advance);
+            env.schedule(expirer.rest(), this::advance);
             return;
         }
         parts.committer().commitOwn(step.changes());

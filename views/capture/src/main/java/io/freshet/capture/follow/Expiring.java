@@ -6,7 +6,6 @@ import io.freshet.catalog.ExpiryRule;
 import io.freshet.connect.api.Connection;
 import io.freshet.plan.TableDef;
 import io.freshet.source.expiry.Expirer;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +39,7 @@ final class Expiring {
         isBusy = true;
         Expirer.Step step = expirer.next(ROWS, rule -> rule.written().allMatch(this::isInLog));
         if (step == null) {
-            attempt.after(Duration.ZERO, this::goOn);
+            attempt.after(expirer.rest(), this::goOn);
             return;
         }
         Optional<ExpiryRule> rule = Optional.of(step.rule());
