@@ -99,13 +99,17 @@ final class Models {
     }
 
     static AppendEntriesRequest toLibrary(Endpoint sender, RaftMessage.Append append) {
+        List<io.microraft.model.log.LogEntry> entries = new ArrayList<>(append.entries().size());
+        for (LogEntry entry : append.entries()) {
+            entries.add(toLibrary(entry));
+        }
         return FACTORY.createAppendEntriesRequestBuilder()
                 .setGroupId(GROUP)
                 .setSender(sender)
                 .setTerm(append.term())
                 .setPreviousLogTerm(append.previous().term())
                 .setPreviousLogIndex(append.previous().index())
-                .setLogEntries(append.entries().stream().map(Models::toLibrary).toList())
+                .setLogEntries(entries)
                 .setCommitIndex(append.committed())
                 .setFlowControlSequenceNumber(append.sequence())
                 .build();

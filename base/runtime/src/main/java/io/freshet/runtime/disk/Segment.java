@@ -60,8 +60,11 @@ final class Segment {
     /** Writes records, of which the first follows {@code previousKey}, and compresses those of a size. */
     void append(long previousKey, List<Entry> entries, int compressedFromBytes) {
         index();
-        ByteBuffer out =
-                ByteBuffer.allocate(entries.stream().mapToInt(Segment::sizeOf).sum());
+        int bytes = 0;
+        for (Entry entry : entries) {
+            bytes += sizeOf(entry);
+        }
+        ByteBuffer out = ByteBuffer.allocate(bytes);
         long previous = previousKey;
         for (Entry entry : entries) {
             int start = out.position();

@@ -124,7 +124,7 @@ final class Rehashing implements Tape.Part {
             return null;
         }
         long expectedBytes = FileSet.sum(bag.files().all(), CachedFile::bytes) + entries * PagedIndex.BYTES_A_ROW;
-        if (copy == null && Math.max(expectedBytes, leftBytes) > spiller.limitAtRest(use)) {
+        if (copy == null && Math.max(expectedBytes, leftBytes) > spiller.limitToReturn(use)) {
             return null;
         }
         if (!spiller.hasRoomFor(copy == null ? expectedBytes : 0)) {

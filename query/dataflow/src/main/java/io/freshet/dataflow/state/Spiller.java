@@ -28,6 +28,8 @@ final class Spiller {
     /** A structure may have this share of its limit however little it is used. */
     private static final int UNPAID_SHARE = 8;
 
+    private static final double TIMES_TO_STAY = 1.5;
+
     private static final int MOST_TREES_WRITTEN = 2;
     private static final int MOST_MOVING = 2;
     private static final int TIMES_IN_A_BURST = 4;
@@ -127,12 +129,18 @@ final class Spiller {
         return new Use(spanNanos, now);
     }
 
-    /** How big an index or a bag's changes with this use may be between bursts. */
-    double limitAtRest(Use use) {
-        return limitAtRest(use, 1.0 / UNPAID_SHARE, 1);
+    /** How big an index with this use may be to come back to the heap. In a bag its changes would take the unpaid share anyway. */
+    double limitToReturn(Use use) {
+        double unit = (double) overflow.structureBytes();
+        return Math.min(unit, unit / UNPAID_SHARE + use.paidBytes(now));
     }
 
-    /** The same for a structure with bounds of its own, as multiples of {@link Overflow#structureBytes}. */
+    /** How big it may be to stay there between bursts. With one limit for both, those near it would move to and fro. */
+    double limitToStay(Use use) {
+        return Math.min((double) overflow.structureBytes(), TIMES_TO_STAY * limitToReturn(use));
+    }
+
+    /** How big another structure may be between bursts, within bounds that are multiples of {@link Overflow#structureBytes}. */
     double limitAtRest(Use use, double least, double most) {
         double unit = (double) overflow.structureBytes();
         return Math.clamp(use.paidBytes(now), least * unit, most * unit);
@@ -376,7 +384,7 @@ final class Spiller {
         if (filling || isInBurst()) {
             return (double) overflow.structureBytes() * (filling ? 1 : TIMES_IN_A_BURST);
         }
-        return limitAtRest(bag.use());
+        return limitAtRest(bag.use(), 1.0 / UNPAID_SHARE, 1);
     }
 
     private static boolean isLeaving(Hashed structure) {

@@ -295,7 +295,7 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
         boolean mayGrow = spiller.isFilling()
                 ? !spiller.wasLoaded() || !hashed.hasBigKeys()
                 : spiller.isInBurst() && !hashed.hasBigKeys();
-        return mayGrow ? spiller.limitOfHashed() : spiller.limitAtRest(rehashing.use());
+        return mayGrow ? spiller.limitOfHashed() : spiller.limitToStay(rehashing.use());
     }
 
     private void move(int rows) {

@@ -6,7 +6,7 @@ package io.freshet.dataflow.state;
  */
 final class Use implements Tape.Part {
     /** What a search loses by reading a file's block, and not the heap. */
-    static final int SEARCH_NANOS = 1500;
+    static final int SEARCH_NANOS = 3000;
 
     /** What a change loses by going through a bag, and its merges. */
     static final int CHANGE_NANOS = 300;

@@ -108,7 +108,7 @@ class PagedIndexTest {
             boolean isBusy = round % 2 == 1;
             int filesBefore = disk.filesMade();
             for (int pass = 0; pass < 4000; pass++) {
-                int searches = isBusy ? 100 : 2;
+                int searches = isBusy ? 100 : 1;
                 index.prefetch(new long[searches], searches);
                 add(random.nextInt(FILLED_KEYS), "v", random.nextBoolean() ? 1 : -1);
                 store.relieveBetweenPasses();
@@ -118,6 +118,24 @@ class PagedIndexTest {
             assertThat(disk.filesMade() - filesBefore).isLessThan(5);
             model.forEach((key, rows) -> assertThat(rowsOf(key)).isEqualTo(rows));
         }
+    }
+
+    @Test
+    void oneWhoseUseWaversStaysWhereItIs() {
+        disk.setTick(Duration.ofSeconds(1));
+        StateStore store = filled(disk.overflow(2 << 20, 1 << 30));
+        for (int searches = 100; searches > 5; searches = searches * 9 / 10) {
+            int filesBefore = disk.filesMade();
+            for (int pass = 0; pass < 4000; pass++) {
+                int wavering = pass / 400 % 2 == 0 ? searches : searches * 4 / 5;
+                index.prefetch(new long[wavering], wavering);
+                store.relieveBetweenPasses();
+            }
+            assertThat(disk.filesMade() - filesBefore)
+                    .as("files made at %d searches a pass", searches)
+                    .isLessThan(3);
+        }
+        assertThat(disk.filesOpen()).isPositive();
     }
 
     @Test

@@ -145,7 +145,7 @@ final class JvmOptions {
         if (role == Role.WORKER && heapMb >= BIG_WORKER_MB) {
             // The young generation gets only what is free, less G1's reserve. With a twentieth free, a big step
             // stood still for a fifth of its time. See journal/first-big-step.md.
-            options.addAll(List.of("-XX:MinHeapFreeRatio=12", "-XX:MaxHeapFreeRatio=15", "-XX:G1ReservePercent=2"));
+            options.addAll(List.of("-XX:MinHeapFreeRatio=18", "-XX:MaxHeapFreeRatio=20", "-XX:G1ReservePercent=2"));
         }
         if (role == Role.CAPTURE && machine.hasSpareCores()) {
             options.add("-XX:ParallelGCThreads=8"); // All of a first copy's rows outlast a collection.
@@ -171,10 +171,10 @@ final class JvmOptions {
     /** About a second's garbage at 40,000 commits a second. */
     private static long youngMb(Role role) {
         return switch (role) {
-            case WORKER -> 192;
+            case WORKER -> 320;
             case GATEWAY, CAPTURE -> 256;
-            case CONTROLLER, TOOL -> 64;
-            case SOURCE, REPLICA, STORE -> 32;
+            case CONTROLLER, TOOL, SOURCE -> 64; // Only a primary's heap has that much free.
+            case REPLICA, STORE -> 32;
         };
     }
 

@@ -358,9 +358,7 @@ public final class Feed implements AutoCloseable {
 
     private void checkTime(@Nullable Moment shown) {
         if (shown != null) {
-            for (ViewDef each : views) {
-                cluster.controller().refuseFutureUpdate(each, shown);
-            }
+            cluster.controller().refuseFutureUpdate(view, shown);
         }
     }
 
