@@ -173,6 +173,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [Tables in files, except on a primary](tables-in-files.md)
 - [A worker's memory goes where it saves a core for each gigabyte](memory-by-use.md)
 - [Heaps that stay near their contents](small-heaps.md)
+- [What the files cost, and getting it back](what-the-files-cost.md)
 - [Starting 25 JVMs on two cores](launcher.md)
 
 ## Many machines and their failures

@@ -20,7 +20,7 @@ record Layer(RowMapView rows, RowMapView removed) {
     private static final int ENTRY_BYTES = 20;
 
     private static final double GROWING_ROOM = 1.25;
-    /** Files are compacted when there are eight, or when they take as much as eight of this size. */
+    /** Files are compacted when there are a dozen or so, or when they take as much as eight of this size. */
     private static final long LEAST_PART_BYTES = 64 << 20;
 
     private static final int MOST_PARTS = 4;

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link SpillingMap} at one time: layers in memory over what is on disk, in which a key's topmost entry counts. */
 public final class MapImage implements RowMapView {
-    private static final int MOST_HELPERS = 2;
+    /** A new primary's commits read its files until the copy is whole. */
+    private static final int MOST_HELPERS = 5;
 
     /** The newest first. */
     private final List<Layer> layers;

@@ -99,7 +99,8 @@ final class Models {
     }
 
     static AppendEntriesRequest toLibrary(Endpoint sender, RaftMessage.Append append) {
-        List<io.microraft.model.log.LogEntry> entries = new ArrayList<>(append.entries().size());
+        List<io.microraft.model.log.LogEntry> entries =
+                new ArrayList<>(append.entries().size());
         for (LogEntry entry : append.entries()) {
             entries.add(toLibrary(entry));
         }

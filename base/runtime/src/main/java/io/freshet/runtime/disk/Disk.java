@@ -32,7 +32,7 @@ public interface Disk extends Scratch, ScratchFiles {
     /** Deletes a file if it exists. Whoever has it open can still read it. */
     void delete(String path);
 
-    /** Deletes files in this order. It need not be durable. */
+    /** Deletes files in this order. It need not be durable, and their space may be freed a little later. */
     default void deleteAll(List<String> paths) {
         paths.forEach(this::delete);
     }

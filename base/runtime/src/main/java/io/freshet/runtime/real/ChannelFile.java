@@ -13,7 +13,6 @@ import java.lang.foreign.MemorySegment;
 import java.lang.ref.Cleaner;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
@@ -124,7 +123,7 @@ public final class ChannelFile implements ScratchFile {
     @Override
     public void close() {
         try (channel) {
-            Files.deleteIfExists(path);
+            GentleDeletes.SHARED.deleteIfExists(path);
         } catch (IOException e) {
             LOG.warn("{} could not be deleted, and stays until the next start: {}", path, e.toString());
         }

@@ -126,7 +126,10 @@ final class FolderDisk implements Disk {
 
     @Override
     public void deleteAll(List<String> paths) {
-        paths.stream().map(root::resolve).forEach(file -> query("delete", file, () -> Files.deleteIfExists(file)));
+        for (String path : paths) {
+            Path file = root.resolve(path);
+            perform("delete", file, () -> GentleDeletes.SHARED.deleteIfExists(file));
+        }
     }
 
     @Override

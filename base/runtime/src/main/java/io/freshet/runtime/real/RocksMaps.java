@@ -42,10 +42,11 @@ final class RocksMaps {
     /**
      * Each new file has keys from everywhere, so compacting any number of them rewrites all of the next level. Big files are
      * compacted sooner, by their size. Each node draws a number between these two, or all copies of a table would compact at once.
+     * With more, lookups and scans take over twice as long. See {@code journal/what-the-files-cost.md}.
      */
-    private static final int LEAST_FILES_PER_COMPACTION = 16;
+    private static final int LEAST_FILES_PER_COMPACTION = 12;
 
-    static final int MOST_FILES_PER_COMPACTION = 24;
+    static final int MOST_FILES_PER_COMPACTION = 16;
 
     private static final int BLOOM_BITS_PER_KEY = 10;
 

@@ -26,6 +26,9 @@ final class WriteBack {
     /** The device is left alone for so many times as long as each piece took. */
     static final int REST_PER_WRITE = 7;
 
+    /** What took longer was probably paused with its process. */
+    private static final Duration LONGEST_REST = Duration.ofSeconds(5);
+
     /** A file that is deleted sooner is never written. */
     private static final Duration USUAL_DELAY = Duration.ofSeconds(5);
 
@@ -67,15 +70,21 @@ final class WriteBack {
             return;
         }
         for (long at = written; at < size && file.toFile().exists(); at += PIECE_BYTES) {
-            long began = System.nanoTime();
-            device.write(file, at);
-            long ended = System.nanoTime();
-            long restUntil = ended + REST_PER_WRITE * (ended - began);
-            for (long now = ended; now - restUntil < 0; now = System.nanoTime()) {
-                LockSupport.parkNanos(restUntil - now);
-            }
+            long position = at;
+            restAfter(() -> device.write(file, position));
         }
         later(file, size);
+    }
+
+    /** Does some work on the device, and then leaves it alone for several times as long. */
+    static void restAfter(Runnable work) {
+        long began = System.nanoTime();
+        work.run();
+        long ended = System.nanoTime();
+        long restUntil = ended + Math.min(LONGEST_REST.toNanos(), REST_PER_WRITE * (ended - began));
+        for (long now = ended; now - restUntil < 0; now = System.nanoTime()) {
+            LockSupport.parkNanos(restUntil - now);
+        }
     }
 
     /** Unlike a sync, this commits no journal and flushes no cache. Whoever reads the file finds out if it failed. */

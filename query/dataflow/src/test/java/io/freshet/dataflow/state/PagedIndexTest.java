@@ -122,20 +122,22 @@ class PagedIndexTest {
 
     @Test
     void oneWhoseUseWaversStaysWhereItIs() {
-        disk.setTick(Duration.ofSeconds(1));
         StateStore store = filled(disk.overflow(2 << 20, 1 << 30));
+        int moves = 0;
+        boolean wasOnHeap = false;
         for (int searches = 100; searches > 5; searches = searches * 9 / 10) {
-            int filesBefore = disk.filesMade();
             for (int pass = 0; pass < 4000; pass++) {
                 int wavering = pass / 400 % 2 == 0 ? searches : searches * 4 / 5;
                 index.prefetch(new long[wavering], wavering);
+                disk.advance(Duration.ofMillis(125));
                 store.relieveBetweenPasses();
+                if (pass % 20 == 0 && wasOnHeap != (disk.filesOpen() == 0)) {
+                    wasOnHeap = !wasOnHeap;
+                    moves++;
+                }
             }
-            assertThat(disk.filesMade() - filesBefore)
-                    .as("files made at %d searches a pass", searches)
-                    .isLessThan(3);
         }
-        assertThat(disk.filesOpen()).isPositive();
+        assertThat(moves).as("its moves, to the heap and back").isEqualTo(2);
     }
 
     @Test

@@ -31,6 +31,10 @@ public final class TestOverflow implements ScratchFiles {
         tickNanos = tick.toNanos();
     }
 
+    void advance(Duration time) {
+        nanos += time.toNanos();
+    }
+
     /** One whose room is each of these at one time or another. */
     public Overflow overflow(long structureBytes, long... rooms) {
         room = rooms[0];
