@@ -38,9 +38,12 @@ public final class EventRun {
     private static final Duration PATIENCE = Duration.ofMinutes(5);
     private static final int STRETCHES = 15;
 
-    /** The topic would otherwise take five times the disk of a copy of the table. */
-    private static final Map<String, String> SHORT_RETENTION =
-            Map.of("retention.ms", "40000", "segment.ms", "5000", "file.delete.delay.ms", "0");
+    /**
+     * The topic would otherwise take five times the disk of a copy of the table. A broker syncs each segment as it ends, so without the jitter all
+     * partitions would take the disk at once. See journal/append-tables.md.
+     */
+    private static final Map<String, String> SHORT_RETENTION = Map.of(
+            "retention.ms", "40000", "segment.ms", "3000", "segment.jitter.ms", "2000", "file.delete.delay.ms", "0");
 
     /** How long an event may outstay its life. */
     private static final int LATE_SECONDS = 3;

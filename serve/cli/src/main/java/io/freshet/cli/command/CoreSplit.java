@@ -15,8 +15,10 @@ import java.util.stream.IntStream;
 /**
  * Half of this process's cores for the benchmark's PostgreSQL servers, and half for itself and its cluster. Linux may share a core
  * out by sessions, and each of 800 backends is one: see {@code journal/postgres-speed.md}.
+ *
+ * @param replica those of MySQL's replica
  */
-record CoreSplit(List<Integer> servers, List<Integer> rest) {
+record CoreSplit(List<Integer> servers, List<Integer> replica, List<Integer> rest) {
     private static final int LEAST_CORES = 16;
     private static final int TRIES = 5;
     private static final String ALLOWED = "Cpus_allowed_list:";
@@ -42,7 +44,13 @@ record CoreSplit(List<Integer> servers, List<Integer> rest) {
                         IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1])))
                 .boxed()
                 .toList();
-        return new CoreSplit(cores.subList(cores.size() / 2, cores.size()), cores.subList(0, cores.size() / 2));
+        return new CoreSplit(cores.subList(cores.size() / 2, cores.size()), List.of(), cores.subList(0, cores.size() / 2));
+    }
+
+    /** Gives a quarter of the servers' cores to the replica. Its threads wake each other for every commit, and can't wait behind backends each time. */
+    CoreSplit withReplicaApart() {
+        int shared = servers.size() * 3 / 4;
+        return new CoreSplit(servers.subList(0, shared), servers.subList(shared, servers.size()), rest);
     }
 
     /** For this process, and those that it starts from now on. */
@@ -50,8 +58,8 @@ record CoreSplit(List<Integer> servers, List<Integer> rest) {
         moveTo(rest);
     }
 
-    <T> T onServersCores(Supplier<T> starter) {
-        moveTo(servers);
+    <T> T on(List<Integer> cores, Supplier<T> starter) {
+        moveTo(cores);
         try {
             return starter.get();
         } finally {

@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -33,8 +35,11 @@ final class DatabaseOptions implements AutoCloseable {
         "--innodb-redo-log-capacity=512M"
     };
 
-    /** For the primary alone. Like PostgreSQL's standby, the replica syncs no commit by itself, or its four appliers would fall behind. */
-    private static final List<String> SYNCING = List.of("--sync-binlog=1", "--innodb-flush-log-at-trx-commit=1");
+    private static final List<String> OF_THE_PRIMARY = List.of("--sync-binlog=1", "--innodb-flush-log-at-trx-commit=1");
+
+    /** Like PostgreSQL's standby, it syncs no commit by itself. See journal/mysql-source.md for the rest. */
+    private static final List<String> OF_THE_REPLICA =
+            List.of("--replica-parallel-workers=16", "--innodb-log-writer-threads=OFF");
 
     @Option(
             names = "--mysql",
@@ -73,6 +78,7 @@ final class DatabaseOptions implements AutoCloseable {
             cores = CoreSplit.ofThisProcess().orElse(null);
         }
         if (cores != null) {
+            cores = mysql ? cores.withReplicaApart() : cores;
             cores.leaveServersCores();
         }
     }
@@ -87,11 +93,7 @@ final class DatabaseOptions implements AutoCloseable {
         for (Source source : workload.sources()) {
             String urls = given.get(source.sqlName());
             require(urls != null || own, "--postgres-at is missing for " + source.sqlName());
-            all.put(
-                    source,
-                    urls != null
-                            ? parse(source, urls)
-                            : cores == null ? start(source) : cores.onServersCores(() -> start(source)));
+            all.put(source, urls != null ? parse(source, urls) : start(source));
         }
         return new Primaries(all);
     }
@@ -105,20 +107,25 @@ final class DatabaseOptions implements AutoCloseable {
     private Primary start(Source source) {
         try {
             if (mysql && source == Source.CARRIERS) {
-                startedMysql.add(MysqlServer.primary(
-                        9,
-                        Stream.concat(Stream.of(MYSQL_OPTIONS), SYNCING.stream())
-                                .toArray(String[]::new)));
-                startedMysql.add(new MysqlServer(9, MYSQL_OPTIONS));
+                startedMysql.add(on(CoreSplit::servers, () -> MysqlServer.primary(9, mysqlOptions(OF_THE_PRIMARY))));
+                startedMysql.add(on(CoreSplit::replica, () -> new MysqlServer(9, mysqlOptions(OF_THE_REPLICA))));
                 return new MysqlPrimary(source, startedMysql.getFirst(), startedMysql.getLast());
             }
-            PostgresCluster cluster = new PostgresCluster(SETTINGS);
+            PostgresCluster cluster = on(CoreSplit::servers, () -> new PostgresCluster(SETTINGS));
             started.add(cluster);
             return new PostgresPrimary(
                     source, cluster.primary().url("postgres"), cluster.standby().url("postgres"), hold);
         } catch (IllegalStateException e) {
             throw new CommandException(String.valueOf(e.getMessage()));
         }
+    }
+
+    private <T> T on(Function<CoreSplit, List<Integer>> share, Supplier<T> starter) {
+        return cores == null ? starter.get() : cores.on(share.apply(cores), starter);
+    }
+
+    private static String[] mysqlOptions(List<String> own) {
+        return Stream.concat(Stream.of(MYSQL_OPTIONS), own.stream()).toArray(String[]::new);
     }
 
     private Primary parse(Source source, String urls) {
