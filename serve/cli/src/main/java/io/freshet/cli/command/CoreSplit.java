@@ -44,7 +44,8 @@ record CoreSplit(List<Integer> servers, List<Integer> replica, List<Integer> res
                         IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1])))
                 .boxed()
                 .toList();
-        return new CoreSplit(cores.subList(cores.size() / 2, cores.size()), List.of(), cores.subList(0, cores.size() / 2));
+        return new CoreSplit(
+                cores.subList(cores.size() / 2, cores.size()), List.of(), cores.subList(0, cores.size() / 2));
     }
 
     /** Gives a quarter of the servers' cores to the replica. Its threads wake each other for every commit, and can't wait behind backends each time. */

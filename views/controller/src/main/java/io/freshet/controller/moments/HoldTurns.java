@@ -24,6 +24,9 @@ final class HoldTurns {
 
     private static final Duration LONGEST_REST = Duration.ofMillis(300);
 
+    /** Rests go by the mean of about so many turns. A long rest after each slow one would make the stalest moments staler still. */
+    private static final int AVERAGED_TURNS = 8;
+
     private enum Stage {
         RESTING,
         ANNOUNCED,
@@ -37,6 +40,7 @@ final class HoldTurns {
     private final LongConsumer durations;
     private Stage stage = Stage.RESTING;
     private long restUntilNanos;
+    private long meanNanos;
 
     /** @param onRested called as soon as the next turn may be requested */
     HoldTurns(Env env, Runnable onRested, Runnable onDue) {
@@ -76,8 +80,11 @@ final class HoldTurns {
     void taken(Duration took) {
         durations.accept(took.toNanos());
         stage = Stage.RESTING;
-        long period = Math.max(took.toNanos() * 100 / percent, PERIOD.toNanos());
-        long rest = Math.clamp(period - took.toNanos(), NOTICE.toNanos(), LONGEST_REST.toNanos()) - NOTICE.toNanos();
+        // One that a fault has drawn out is soon forgotten.
+        long nanos = Math.min(took.toNanos(), PERIOD.toNanos());
+        meanNanos = meanNanos == 0 ? nanos : meanNanos + (nanos - meanNanos) / AVERAGED_TURNS;
+        long wanted = Math.max(meanNanos * 100 / percent - meanNanos, PERIOD.toNanos() - took.toNanos());
+        long rest = Math.clamp(wanted, NOTICE.toNanos(), LONGEST_REST.toNanos()) - NOTICE.toNanos();
         restUntilNanos = env.nanoTime() + rest;
         env.schedule(Duration.ofNanos(rest), onRested);
     }
