@@ -21,7 +21,8 @@ final class Abandonment {
             ViewDef meant = members.stream()
                     .filter(draft -> draft.id() == id
                             || replacements
-                                    .requestFor(draft)
+                                    .requests
+                                    .of(draft)
                                     .filter(own -> own.view().id() == id)
                                     .isPresent())
                     .findFirst()
@@ -40,7 +41,7 @@ final class Abandonment {
     /** If several batches reach a draft, as renewals do, the last one steps back, and the draft is tried without it. */
     private void giveUpCauseOf(ViewDef draft, SqlError reason) {
         Set<Long> reached = new HashSet<>(Set.of(draft.relation()));
-        if (replacements.requestFor(draft).isEmpty()) {
+        if (replacements.requests.of(draft).isEmpty()) {
             for (ViewDef each : List.copyOf(replacements.drafts()).reversed()) {
                 if (reached.contains(each.relation())) {
                     each.scannedRelations().forEach(reached::add);
@@ -48,13 +49,13 @@ final class Abandonment {
             }
         }
 
-        List<Long> batches = replacements.requests.stream()
+        List<Long> batches = replacements.requests.pending.stream()
                 .filter(request -> reached.contains(request.view().relation()))
                 .map(Replacements.Request::batch)
                 .distinct()
                 .toList();
         if (!batches.isEmpty()) {
-            replacements.end(
+            replacements.requests.end(
                     request -> request.batch() == batches.getLast(),
                     batches.size() == 1 ? reason : Replacements.GIVEN_UP);
         }

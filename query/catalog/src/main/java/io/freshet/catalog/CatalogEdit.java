@@ -255,9 +255,10 @@ final class CatalogEdit {
                 next.replacements.request(view, next.version());
                 changed.add(view.relation());
             }
-            case CatalogChange.ReplaceAllOrNone _ -> next.replacements.tie(next.version());
-            case CatalogChange.PrepareViews _ -> next.replacements.prepare(next.version());
-            case CatalogChange.WithdrawViews(long id, SqlError reason) -> next.replacements.withdraw(id, reason);
+            case CatalogChange.ReplaceAllOrNone _ -> next.replacements.requests.tie(next.version());
+            case CatalogChange.PrepareViews _ -> next.replacements.requests.prepare(next.version());
+            case CatalogChange.WithdrawViews(long id, SqlError reason) ->
+                next.replacements.requests.withdraw(id, reason);
             case CatalogChange.SwitchAtOnce _ -> switchesAtOnce = true;
             case CatalogChange.AbandonDrafts(long id, SqlError reason) ->
                 new Abandonment(next.views, next.replacements).abandon(id, reason);
@@ -320,7 +321,7 @@ final class CatalogEdit {
 
     void refuseIfRead(long id, String what) {
         refuseIfAny(next.views.readersOf(id), what);
-        refuseIfAny(next.replacements.requestsReading(id), what);
+        refuseIfAny(next.replacements.requests.reading(id), what);
     }
 
     /** A definition that is switching can't be given up, and is about to be one that a cascade drops. */

@@ -59,7 +59,8 @@ final class ForcedSwitches {
         }
         for (ViewDef view : views) {
             boolean alone = change.apart() != null && (awaitsCopy.test(view) || replacements.replacesFrozen(view));
-            replacements.requests.add(replacements.newRequest(view, alone ? -view.id() : batch, freezes ? true : null));
+            replacements.requests.add(
+                    view, named.require(view.scan()), alone ? -view.id() : batch, freezes ? true : null);
         }
         replacements.derive(batch);
         Set<Long> forced = Replacements.relationsOf(views);
@@ -110,7 +111,8 @@ final class ForcedSwitches {
     void settleFrozen(List<ViewDef> members) {
         for (ViewDef draft : members) {
             if (replacements
-                    .requestFor(draft)
+                    .requests
+                    .of(draft)
                     .filter(own -> own.forced() == null)
                     .isPresent()) {
                 throw new SqlException(

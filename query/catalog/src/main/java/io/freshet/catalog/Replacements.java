@@ -4,7 +4,6 @@ import io.freshet.core.Frontier;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.core.codec.Tag;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,7 +16,6 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,14 +46,10 @@ public final class Replacements {
             SqlState.SERIALIZATION_FAILURE,
             "could not serialize access because another replacement in the same switch was given up");
 
-    /** Far more than can end while a gateway waits to hear of one, or repeats its request. */
-    private static final int KEPT_ENDINGS = 256;
-
     private final ViewNames named;
-    final List<Request> requests = new ArrayList<>();
+    final Requests requests = new Requests();
     final SortedSet<Long> frozen = new TreeSet<>();
     final SortedSet<Long> closing = new TreeSet<>();
-    private final List<Ending> endings = new ArrayList<>();
     private final RetiredViews retired = new RetiredViews();
     ViewNames drafts = new ViewNames(List.of());
 
@@ -103,22 +97,22 @@ public final class Replacements {
 
     void load(CatalogEntry entry) {
         switch (entry) {
-            case CatalogEntry.Request(Request request) -> requests.add(request);
+            case CatalogEntry.Request(Request request) -> requests.pending.add(request);
             case CatalogEntry.View draft when draft.stage() == CatalogEntry.Kind.DRAFT -> drafts.put(draft.view());
             case CatalogEntry.View other -> retired.addLast(other.view());
             case CatalogEntry.Frozen(long view) -> frozen.add(view);
             case CatalogEntry.Closing(long draft) -> closing.add(draft);
-            default -> endings.add(((CatalogEntry.Ending) entry).ending());
+            default -> requests.endings.add(((CatalogEntry.Ending) entry).ending());
         }
     }
 
     void save(Consumer<CatalogEntry> entries) {
-        requests.forEach(request -> entries.accept(new CatalogEntry.Request(request)));
+        requests.pending.forEach(request -> entries.accept(new CatalogEntry.Request(request)));
         drafts().forEach(view -> entries.accept(new CatalogEntry.View(CatalogEntry.Kind.DRAFT, view)));
         frozen.forEach(view -> entries.accept(new CatalogEntry.Frozen(view)));
         closing.forEach(draft -> entries.accept(new CatalogEntry.Closing(draft)));
         retired().forEach(view -> entries.accept(new CatalogEntry.View(CatalogEntry.Kind.RETIRED, view)));
-        endings.forEach(ending -> entries.accept(new CatalogEntry.Ending(ending)));
+        requests.endings.forEach(ending -> entries.accept(new CatalogEntry.Ending(ending)));
     }
 
     public Collection<ViewDef> drafts() {
@@ -171,16 +165,16 @@ public final class Replacements {
     }
 
     private boolean isForced(ViewDef draft) {
-        return requestFor(draft).filter(own -> own.forced != null).isPresent();
+        return requests.of(draft).filter(own -> own.forced != null).isPresent();
     }
 
     public boolean isPending(long request) {
-        return requests.stream().anyMatch(pending -> pending.view.id() == request);
+        return requests.pending.stream().anyMatch(pending -> pending.view.id() == request);
     }
 
     /** The pending requests at this stage. */
     public List<ViewDef> requestedAt(Stage stage) {
-        return requests.stream()
+        return requests.pending.stream()
                 .filter(request -> request.stage == stage)
                 .map(Request::view)
                 .toList();
@@ -189,11 +183,11 @@ public final class Replacements {
     /** Whether these drafts are current, and only wait for a transaction to commit. */
     public boolean awaitsCommit(List<ViewDef> members) {
         List<Request> early =
-                requestsOf(members).filter(Request::precedesCommit).toList();
+                requests.of(members).filter(Request::precedesCommit).toList();
         return !early.isEmpty() && early.stream().allMatch(request -> request.stage == Stage.PREPARED);
     }
 
-    /** The pending requests whose transactions have otherwise taken effect.  */
+    /** The pending requests whose transactions have otherwise taken effect. */
     public List<ViewDef> committed() {
         return closing.isEmpty() ? List.of() : requestedAt(Stage.COMMITTED);
     }
@@ -217,12 +211,14 @@ public final class Replacements {
 
     /** How a request ended, if it did so recently. */
     public Optional<Ending> ending(long request) {
-        return endings.stream().filter(ending -> ending.request == request).findFirst();
+        return requests.endings.stream()
+                .filter(ending -> ending.request == request)
+                .findFirst();
     }
 
     /** The drafts, in sets that must take their names together: they read each other, as they will be or as they are, or were asked for together. */
     public List<List<ViewDef>> switches() {
-        return Switches.of(named, drafts, requests);
+        return Switches.of(named, drafts, requests.pending);
     }
 
     /** The switches that any of these requests is pending in. */
@@ -230,13 +226,6 @@ public final class Replacements {
         Set<Long> relations = relationsOf(pendingOf(own));
         return switches().stream()
                 .filter(members -> members.stream().anyMatch(draft -> relations.contains(draft.relation())))
-                .toList();
-    }
-
-    /** The requests that transactions have made. */
-    List<Request> ofStatements() {
-        return requests.stream()
-                .filter(request -> request.batch > 0 && request.forced == null)
                 .toList();
     }
 
@@ -250,14 +239,7 @@ public final class Replacements {
 
     /** The definitions that have been asked for, and have yet to switch. */
     public List<ViewDef> requested() {
-        return requests.stream().map(Request::view).toList();
-    }
-
-    List<ViewDef> requestsReading(long id) {
-        return requests.stream()
-                .map(Request::view)
-                .filter(view -> view.plan().reads(id))
-                .toList();
+        return requests.pending.stream().map(Request::view).toList();
     }
 
     @Nullable
@@ -274,11 +256,11 @@ public final class Replacements {
         if (current == null) {
             throw CatalogEdit.missing(view.name());
         }
-        end(earlier -> earlier.view.relation() == view.relation() && earlier.batch == batch, null);
-        overtake(view, "replaced again");
-        requests.add(newRequest(view, batch, null));
+        requests.end(earlier -> earlier.view.relation() == view.relation() && earlier.batch == batch, null);
+        requests.overtake(view, "replaced again");
+        requests.add(view, current, batch, null);
         if (view.isPlannedAs(current)) {
-            end(request -> request.view.id() == view.id(), null);
+            requests.end(request -> request.view.id() == view.id(), null);
             // It needs no new rows, but its labels may have been renamed.
             named.update(current.withMeanings(view.meanings()));
         }
@@ -290,63 +272,23 @@ public final class Replacements {
     }
 
     void giveUp(List<ViewDef> members, SqlError reason) {
-        members.forEach(draft -> end(request -> request.view.relation() == draft.relation(), reason));
-    }
-
-    /** The view may have been renamed since it was planned. */
-    Request newRequest(ViewDef view, long batch, @Nullable Boolean forced) {
-        return new Request(view.renamed(named.require(view.scan()).qualifiedName()), batch, false, forced, null);
+        members.forEach(draft -> requests.end(request -> request.view.relation() == draft.relation(), reason));
     }
 
     void rename(long relation, QualifiedName name) {
-        requests.replaceAll(request -> request.view.relation() == relation
-                ? new Request(request.view.renamed(name), request.batch, request.tied, request.forced, request.stage)
-                : request);
+        requests.rename(relation, name);
         drafts.rename(relation, name);
         retired.rename(relation, name);
     }
 
-    void tie(long batch) {
-        requests.replaceAll(request ->
-                request.batch == batch ? new Request(request.view, batch, true, null, request.stage) : request);
-    }
-
-    void prepare(long batch) {
-        requests.replaceAll(request -> request.batch == batch ? request.at(Stage.PREPARING) : request);
-    }
-
     /** Closes the switches of a batch that has been settled. */
     void commit(long batch) {
-        List<ViewDef> own = requests.stream()
+        List<ViewDef> own = requests.pending.stream()
                 .filter(request -> request.batch == batch)
                 .map(Request::view)
                 .toList();
         switchesOf(own).forEach(members -> members.forEach(draft -> closing.add(draft.id())));
-        requests.replaceAll(request -> request.batch == batch ? request.at(Stage.COMMITTED) : request);
-    }
-
-    /** Gives up the view's request, and those that are tied to it, unless their transaction has committed. */
-    private void overtake(ViewDef view, String fate) {
-        requestFor(view).ifPresent(own -> {
-            if (own.stage == Stage.COMMITTED) {
-                throw ViewLocks.refusal();
-            }
-            end(
-                    request -> request.view.relation() == view.relation()
-                            || (request.batch == own.batch && Boolean.TRUE.equals(own.tied)),
-                    own.precedesCommit()
-                            ? CatalogEdit.changedMeanwhile("materialized view " + view.name())
-                                    .error()
-                            : concurrent(view, fate));
-        });
-    }
-
-    /** Gives up the requests that were prepared with this one, and no others. */
-    void withdraw(long id, SqlError reason) {
-        requests.stream()
-                .filter(request -> request.view.id() == id && request.precedesCommit())
-                .findFirst()
-                .ifPresent(own -> end(request -> request.batch == own.batch, reason));
+        requests.pending.replaceAll(request -> request.batch == batch ? request.at(Stage.COMMITTED) : request);
     }
 
     /** Closes those of these sets of drafts that are one whole switch. One that is being prepared is only noted as current. */
@@ -357,14 +299,14 @@ public final class Replacements {
         for (List<Long> ids : meant) {
             List<ViewDef> members = whole.get(new HashSet<>(ids));
             if (members != null) {
-                Set<Long> early = requestsOf(members)
+                Set<Long> early = requests.of(members)
                         .filter(Request::precedesCommit)
                         .map(Request::batch)
                         .collect(Collectors.toSet());
                 if (early.isEmpty()) {
                     closing.addAll(ids);
                 } else {
-                    requests.replaceAll(
+                    requests.pending.replaceAll(
                             request -> early.contains(request.batch) ? request.at(Stage.PREPARED) : request);
                 }
             }
@@ -395,12 +337,12 @@ public final class Replacements {
         named.put(draft);
         closing.remove(draft.id());
         drafts.remove(draft.relation());
-        end(request -> request.view.relation() == draft.relation(), null);
+        requests.end(request -> request.view.relation() == draft.relation(), null);
     }
 
     /** Lets go of all that belongs to a view that has been dropped. */
     void dropped(ViewDef view) {
-        overtake(view, "dropped");
+        requests.overtake(view, "dropped");
         draftOf(view).ifPresent(draft -> closing.remove(draft.id()));
         retired.forgetRelation(view.relation());
         forgetReadersOf(view.id());
@@ -429,7 +371,7 @@ public final class Replacements {
     /** Brings the drafts into line with the requests and the named views, after a batch of changes. */
     void settle(long version) {
         frozen.removeIf(id -> named.withId(id) == null && !isRetired(id));
-        if (requests.isEmpty() && closing.isEmpty()) {
+        if (requests.pending.isEmpty() && closing.isEmpty()) {
             drafts = new ViewNames(List.of());
             return;
         }
@@ -439,7 +381,7 @@ public final class Replacements {
                 || switches().stream()
                         .anyMatch(members ->
                                 members.stream().map(this::isClosing).distinct().count() > 1)
-                || requests.stream()
+                || requests.pending.stream()
                         .filter(Request::precedesCommit)
                         .anyMatch(request ->
                                 draftOf(request.view).filter(this::isClosing).isPresent());
@@ -451,27 +393,5 @@ public final class Replacements {
                     .filter(members -> members.stream().anyMatch(this::replacesFrozen))
                     .forEach(forced()::settleFrozen);
         }
-    }
-
-    private Stream<Request> requestsOf(List<ViewDef> members) {
-        Set<Long> relations = relationsOf(members);
-        return requests.stream().filter(request -> relations.contains(request.view.relation()));
-    }
-
-    Optional<Request> requestFor(ViewDef draft) {
-        return requests.stream()
-                .filter(request -> request.view.relation() == draft.relation())
-                .findFirst();
-    }
-
-    void end(Predicate<Request> which, @Nullable SqlError error) {
-        requests.removeIf(request -> which.test(request) && endings.add(new Ending(request.view.id(), error)));
-        endings.subList(0, Math.max(0, endings.size() - KEPT_ENDINGS)).clear();
-    }
-
-    private static SqlError concurrent(ViewDef view, String fate) {
-        return new SqlError(
-                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                "materialized view " + view.name() + " was " + fate + " before the switch");
     }
 }

@@ -64,7 +64,7 @@ public final class ViewLocks {
      * @throws SqlException the {@link #refusal}, if they must wait
      */
     public static void require(Catalog catalog, List<CatalogChange> changes) {
-        List<Request> pending = catalog.replacements.ofStatements();
+        List<Request> pending = catalog.replacements.requests.ofStatements();
         if (!pending.isEmpty() && new ViewLocks(catalog, changes).mustWaitFor(pending)) {
             throw refusal();
         }
