@@ -253,25 +253,28 @@ final class Commands {
             throw new SqlException(
                     SqlState.NO_ACTIVE_SQL_TRANSACTION, "LOCK TABLE can only be used in transaction blocks");
         }
-        return session.cluster.catchUp(job).thenCompose(_ -> {
-            Catalog catalog = transactions.current().listedCatalog();
-            User user = session.caller.user();
-            for (Name name : relations) {
-                long relation = (name.schema() == null
-                                ? user.searchPath(catalog, session.settings)
-                                : List.of(name.schema()))
-                        .stream()
-                                .flatMap(schema ->
-                                        catalog.relationNamed(new QualifiedName(schema, name.name())).stream())
-                                .findFirst()
-                                .orElseThrow(() -> new SqlException(
-                                        SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
-                if (!user.mayUse(catalog, relation)) {
-                    throw User.denied("for relation " + name);
-                }
-            }
-            return tag("LOCK TABLE");
-        });
+        return session.cluster
+                .catchUp(job)
+                .thenCompose(_ -> transactions.current().awaitCatalog(job))
+                .thenCompose(_ -> {
+                    Catalog catalog = transactions.current().listedCatalog();
+                    User user = session.caller.user();
+                    for (Name name : relations) {
+                        long relation = (name.schema() == null
+                                        ? user.searchPath(catalog, session.settings)
+                                        : List.of(name.schema()))
+                                .stream()
+                                        .flatMap(schema ->
+                                                catalog.relationNamed(new QualifiedName(schema, name.name())).stream())
+                                        .findFirst()
+                                        .orElseThrow(() -> new SqlException(
+                                                SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
+                        if (!user.mayUse(catalog, relation)) {
+                            throw User.denied("for relation " + name);
+                        }
+                    }
+                    return tag("LOCK TABLE");
+                });
     }
 
     private String close(@Nullable String cursor) {

@@ -6,6 +6,7 @@ import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.statement.Planned;
@@ -29,16 +30,15 @@ final class Preparer {
     }
 
     CompletableFuture<Done> prepare(Job job, Command.Prepare command) {
-        return prepare(
-                job,
-                command.name(),
-                command.text(),
-                command.types().stream()
-                        .map(type -> Sql.type(
-                                        type, session.transactions.current().catalog())
-                                .withoutModifier())
-                        .toList(),
-                List.of());
+        return awaitCatalog(job)
+                .thenCompose(catalog -> prepare(
+                        job,
+                        command.name(),
+                        command.text(),
+                        command.types().stream()
+                                .map(type -> Sql.type(type, catalog).withoutModifier())
+                                .toList(),
+                        List.of()));
     }
 
     CompletableFuture<Done> prepare(Job job, String name, String text, List<SqlType> declared, List<Integer> oids) {
@@ -67,10 +67,10 @@ final class Preparer {
                     new PreparedStatement(statement, declared, new Shape(declared, null), bytes));
         }
         session.transactions.current().noteQuery();
-        if (declared.stream().anyMatch(Shape::isEnum)) {
-            session.prepared.enums.note(declared, session.transactions.current().catalog());
-        }
-        return plan(job, statement)
+        return (declared.stream().anyMatch(Shape::isEnum)
+                        ? awaitCatalog(job).thenAccept(catalog -> session.prepared.enums.note(declared, catalog))
+                        : Futures.done())
+                .thenCompose(_ -> plan(job, statement))
                 .thenApply(planned -> new PreparedStatement(statement, declared, planned.shape(), bytes));
     }
 
@@ -101,7 +101,15 @@ final class Preparer {
         if (!prepared.shape().takesAnEnum()) {
             return CompletableFuture.completedFuture(prepared);
         }
-        Catalog catalog = session.transactions.current().catalog();
+        return awaitCatalog(job).thenCompose(catalog -> withLatestEnums(job, prepared, statement, catalog));
+    }
+
+    private CompletableFuture<Catalog> awaitCatalog(Job job) {
+        return session.transactions.current().awaitCatalog(job);
+    }
+
+    private CompletableFuture<PreparedStatement> withLatestEnums(
+            Job job, PreparedStatement prepared, CachedStatement statement, Catalog catalog) {
         return redeclare(job, prepared, statement, prepared.declared(), catalog).exceptionallyCompose(failure -> {
             job.checkpoint();
             // An OID has come to stand for several enums, or for none. It keeps to the one that it was prepared with.

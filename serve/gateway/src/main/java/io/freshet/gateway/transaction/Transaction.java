@@ -218,8 +218,8 @@ public final class Transaction implements ReadScope {
         return definitions == null ? catalog() : definitions.lastCatalog();
     }
 
-    /** Gives {@link #catalog} for its commit, which waits rather than conflict with a pending replacement. */
-    CompletableFuture<Catalog> awaitCatalog(Job job) {
+    /** Gives {@link #catalog} once no other transaction's replacement is in the way of its DDL. */
+    public CompletableFuture<Catalog> awaitCatalog(Job job) {
         return definitions == null ? CompletableFuture.completedFuture(catalog()) : definitions.awaitTurn(job);
     }
 

@@ -441,6 +441,28 @@ class ReplacementsSimulationTest {
         assertThat(succeed(two, "TABLE other")).isEqualTo("84");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "PREPARE p (int) AS SELECT $1",
+                "LOCK TABLE a.item IN ACCESS SHARE MODE",
+                "INSERT INTO a.done VALUES (0)",
+                "TABLE pg_matviews"
+            })
+    void aBlockWaitsAtAnyStatementForAReplacementThatHasComeIntoItsWay(String statement) {
+        succeed(one, "CREATE TABLE a.done (id int PRIMARY KEY)");
+        succeed(one, "BEGIN; " + NEGATE_TOTAL);
+        holdFills();
+        List<SqlClient.Answer> pending = send(two, DOUBLE_ITEMS);
+        List<SqlClient.Answer> waiting = send(one, statement);
+        assertThat(waiting).isEmpty();
+        sim.network().heal();
+
+        assertThat(await(pending).state()).isNull();
+        assertThat(await(waiting).state()).isNull();
+        assertThat(succeed(one, "COMMIT; TABLE total")).isEqualTo("-200");
+    }
+
     @Test
     void aViewOfTwoThatAreBeingReplacedApartWaitsForOne() {
         holdFills();
