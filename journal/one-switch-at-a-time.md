@@ -41,3 +41,7 @@ The cost is that a replacement waits for another's whole fill, and then fills, w
 
 `Replacers` has five sessions replace the parts of one report under random faults and timeouts. Each checks the report against its last confirmed definition, no lone statement may conflict, and no catalog may have two requests.
 `promise/replacements-take-turns-through-an-upgrade` does the same on real processes, beside 0.4.1. Eight cases of `ReplacementsSimulationTest` expected a shared switch or its `40001`, and now expect the wait and the right rows.
+A second reader found two of my changes too lax: a script took any error for the wait, and no test was left of giving up one batch of a shared switch. Both are mended.
+
+I had first put the wait only where a statement is planned. `PREPARE`, `LOCK` and parameters of enums read the catalog before that, and would have got `40001` for the whole fill. They wait too.
+A request that arrives in the middle of a block's statement can still give it `40001`.

@@ -46,4 +46,5 @@ pool.submit(attempt, db, "COMMIT")
 time.sleep(2)
 cluster.resume(worker)
 answers = [each.result() for each in innocent]
-verdict(answers == [[], []] and "sum(m)" not in str(listed), f"the requests gave {answers}, and the listing {listed}")
+is_own = listed.startswith("57014") if isinstance(listed, str) else "sum(m)" not in str(listed)
+verdict(answers == [[], []] and is_own, f"the requests gave {answers}, and the listing {listed}")

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlError;
+import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.Tombstones;
 import io.freshet.expr.Exprs;
@@ -15,6 +16,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The stages of a replacement in the catalog, with the retries and races that a real one meets. */
 class ReplacementsTest {
@@ -88,6 +91,60 @@ class ReplacementsTest {
             assertThat(after.draftOf(BASE)).isEmpty();
             assertThat(after.ending(10).orElseThrow().error()).isNotNull();
             assertThatThrownBy(() -> close(both).apply(change)).hasMessageContaining("being replaced just now");
+        }
+    }
+
+    /** Renewals share switches, and so may what a leader of cluster version 6 has let in. */
+    @ParameterizedTest
+    @CsvSource({"true, 10, 11", "true, 11, 10", "false, 10, 11", "false, 11, 10"})
+    void aDefinitionThatPassesALimitFailsAloneInASharedSwitch(boolean areRenewals, long failing, long innocent) {
+        Catalog shared = areRenewals
+                ? start.apply(List.of(renew(10, BASE), renew(11, ABOVE)))
+                : building.apply(replace(11, ABOVE));
+        SqlError reason = new SqlError(SqlState.PROGRAM_LIMIT_EXCEEDED, "too big");
+        long draft = shared.replacements()
+                .draftOf(failing == 10 ? BASE : ABOVE)
+                .orElseThrow()
+                .id();
+        assertThat(switches(shared)).hasSize(1);
+
+        Replacements after =
+                shared.apply(new CatalogChange.AbandonDrafts(draft, reason)).replacements();
+
+        assertThat(after.ending(failing).orElseThrow().error()).isEqualTo(reason);
+        assertThat(after.isPending(innocent)).isTrue();
+    }
+
+    private static CatalogChange renew(int request, ViewDef view) {
+        return new CatalogChange.RenewView(
+                new CatalogChange.Replanned(view.id(), ((CatalogChange.ReplaceView) replace(request, view)).view()));
+    }
+
+    @Test
+    void aRequestLocksItsViewsReadersAndInputsAgainstOtherTransactions() {
+        CatalogChange prepare = new CatalogChange.PrepareViews();
+        Catalog preparing = start.apply(List.of(replace(10, BASE), prepare));
+
+        assertThat(mustWait(building, replace(11, ABOVE))).isTrue();
+        assertThat(mustWait(start.apply(replace(11, ABOVE)), replace(10, BASE))).isTrue();
+        assertThat(mustWait(preparing, replace(11, BASE), prepare)).isTrue();
+
+        assertThat(mustWait(building, replace(11, OTHER)))
+                .as("an unrelated view")
+                .isFalse();
+        assertThat(mustWait(building, replace(11, BASE))).as("the very view").isFalse();
+        assertThat(mustWait(preparing, replace(11, BASE))).as("a commit").isFalse();
+        assertThat(mustWait(start.apply(renew(10, BASE)), replace(11, ABOVE)))
+                .as("beside a renewal")
+                .isFalse();
+    }
+
+    private static boolean mustWait(Catalog catalog, CatalogChange... changes) {
+        try {
+            ViewLocks.require(catalog, List.of(changes));
+            return false;
+        } catch (SqlException e) {
+            return ViewLocks.isRefusal(e.error());
         }
     }
 
