@@ -60,6 +60,9 @@ final class NettyNetwork implements Network {
         ChannelFuture opening = target == null
                 ? bootstrap.register().addListener(ChannelFutureListener.CLOSE)
                 : bootstrap.connect(target.host(), target.port()).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+        if (target != null) {
+            OffLoopResolver.abandonIfMoved(opening, target.host());
+        }
         adopt(link, opening.channel());
         return link;
     }

@@ -15,6 +15,7 @@ import io.freshet.runtime.Node;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.config.VersionException;
+import io.freshet.runtime.real.HostNames;
 import io.freshet.runtime.real.NodeProcess;
 import io.freshet.sinks.RealTargets;
 import io.freshet.source.ReplicaNode;
@@ -23,7 +24,6 @@ import io.freshet.store.StoreNode;
 import io.freshet.worker.WorkerNode;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.Security;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.LoggerFactory;
 
@@ -45,10 +45,7 @@ public final class NodeMain {
     }
 
     public static void run(Path clusterFile, String name, Path folder) throws IOException, InterruptedException {
-        // A failover moves a name, and the JVM would keep the old address for 30 s. It reads this at its first look-up.
-        Security.setProperty("networkaddress.cache.ttl", "1");
-        // The last good address still serves while the name server fails, or another thread waits for it.
-        Security.setProperty("networkaddress.cache.stale.ttl", "30");
+        HostNames.expectMoves();
         ClusterVersion.startAtOldest();
         System.getProperties().putIfAbsent(Logging.LEVEL_PROPERTY, "info");
         Long owner = Long.getLong(OWNER_PROPERTY);
