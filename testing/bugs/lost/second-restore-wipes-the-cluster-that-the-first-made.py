@@ -32,8 +32,11 @@ def restore():
 
 
 def reads_rows(process):
+    """A piece of rows is open only for an instant, but the library that unpacks it stays."""
     try:
-        return any(os.readlink(fd).endswith("a.rows.gz") for fd in Path(f"/proc/{process.pid}/fd").iterdir())
+        return "libzstd" in Path(f"/proc/{process.pid}/maps").read_text() or any(
+            os.readlink(fd).endswith("a.rows.gz") for fd in Path(f"/proc/{process.pid}/fd").iterdir()
+        )
     except OSError:
         return False
 

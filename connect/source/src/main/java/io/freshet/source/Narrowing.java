@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * @param fillsViews if not, the read gives way to those that do
  */
 public record Narrowing(Expr filter, @Nullable List<byte[]> keys, boolean partitioned, boolean fillsViews) {
+    /** Leaves no row out, and so suits any number of tables. */
+    public static final Narrowing ALL_IN_BULK = new Narrowing(Exprs.TRUE, null, false, false);
+
     /** A replica looks them up in one turn of its loop. */
     private static final int MOST_KEYS = 1024;
 

@@ -334,7 +334,10 @@ class RandomFaultsTest {
                 Selection.TableColumns columns =
                         new Selection.TableColumns(source.sql.table("accounts").id(), new int[] {0, 1, 2});
                 for (int range = 0; range < RANGES; range++) {
-                    streams.add(source.reader.open(new Selection(List.of(columns), new KeyRange(range, RANGES))));
+                    // The first is read as a backup's is.
+                    streams.add(source.reader.open(
+                            new Selection(List.of(columns), new KeyRange(range, RANGES)),
+                            range == 0 ? Narrowing.ALL_IN_BULK : null));
                     streams.getLast().snapshot(target, contents);
                 }
             }

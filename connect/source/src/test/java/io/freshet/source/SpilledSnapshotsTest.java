@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Snapshots of a table that is mostly on disk, where the second reads the columns that the first has copied. */
 class SpilledSnapshotsTest {
@@ -21,6 +21,10 @@ class SpilledSnapshotsTest {
 
     /** The rows that replicas give for a condition, in so many key ranges. */
     private List<String> snapshot(long position, String query, int ranges) {
+        return snapshot(position, query, ranges, false);
+    }
+
+    private List<String> snapshot(long position, String query, int ranges, boolean isDump) {
         Operation.Scan scan = source.sql.scan(query);
         int[] columns = IntStream.range(0, scan.table().columns().size()).toArray();
         Collected collected = new Collected();
@@ -28,7 +32,7 @@ class SpilledSnapshotsTest {
             Selection selection = new Selection(
                     List.of(Selection.TableColumns.of(scan.table(), columns)), new KeyRange(range, ranges), 3);
             source.reader
-                    .open(selection, Narrowing.ofFill(columns, scan.where()))
+                    .open(selection, isDump ? Narrowing.ALL_IN_BULK : Narrowing.ofFill(columns, scan.where()))
                     .snapshot(position, collected);
         }
         source.sim.runUntil(() -> collected.completed == ranges);
@@ -40,8 +44,8 @@ class SpilledSnapshotsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"true", "owner < 3 AND (balance > 0 OR id > 15000)"})
-    void agreeWithThePrimaryAtEveryPosition(String condition) {
+    @CsvSource({"true, false", "true, true", "owner < 3 AND (balance > 0 OR id > 15000), false"})
+    void agreeWithThePrimaryAtEveryPosition(String condition, boolean isDump) {
         String query = "SELECT * FROM s.accounts WHERE " + condition;
         Map<Long, List<String>> expected = new LinkedHashMap<>();
         expected.put(source.load("accounts", 1, ROWS, id -> new long[] {id, id % 7, 0}), source.select(query));
@@ -53,7 +57,7 @@ class SpilledSnapshotsTest {
             expected.put(SimulatedSource.position(source.commit(change)), source.select(query));
             source.sim.runFor(Duration.ofSeconds(2));
             expected.forEach((position, rows) ->
-                    assertThat(snapshot(position, query, expected.size())).isEqualTo(rows));
+                    assertThat(snapshot(position, query, expected.size(), isDump)).isEqualTo(rows));
         }
     }
 
@@ -69,6 +73,8 @@ class SpilledSnapshotsTest {
             assertThat(snapshot(source.head(), query, ranges))
                     .hasSizeGreaterThan(ROWS)
                     .isEqualTo(source.select(query));
+            assertThat(snapshot(source.head(), "SELECT * FROM s.accounts", ranges, true))
+                    .isEqualTo(source.select("SELECT * FROM s.accounts"));
         }
     }
 }

@@ -36,6 +36,7 @@ final class NarrowedRead {
     private final List<Test> tests;
     private final int width;
     private final boolean isPartitioned;
+    private final boolean fillsViews;
 
     /** Some rows, by the places of their columns among the selected ones. */
     interface Columns {
@@ -54,11 +55,17 @@ final class NarrowedRead {
                         Evaluator.compile(test), Exprs.columns(test).stream().toArray()))
                 .toList();
         this.isPartitioned = narrowing.partitioned();
+        this.fillsViews = narrowing.fillsViews();
         this.width = Exprs.columns(narrowing.filter()).length();
     }
 
     static NarrowedRead of(@Nullable Narrowing narrowing) {
         return narrowing == null ? WHOLE : new NarrowedRead(narrowing);
+    }
+
+    /** Whether it takes all rows and fills no view, as a backup does. */
+    boolean isDump() {
+        return !fillsViews && keys == null && tests.isEmpty();
     }
 
     /** At least the wanted rows, as they are now. An image of the table would have each later write copy a page. */

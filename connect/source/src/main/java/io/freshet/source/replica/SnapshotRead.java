@@ -19,6 +19,8 @@ import io.freshet.storage.SpillingMap;
 import io.freshet.storage.Storage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -34,6 +36,9 @@ final class SnapshotRead implements ActiveRead {
     private static final int CHUNK_BYTES = 512 << 10;
     /** Bounds a step whose rows have few or no columns. */
     private static final int CHUNK_PAGES = 128;
+
+    /** A table that is read whole is taken in such stretches, whatever its pages are. */
+    private static final int STRETCH_BYTES = 256 << 10;
 
     /** Old rows are not worth the last of the disk. */
     static final long MIN_FREE_BYTES = 128 << 20;
@@ -66,6 +71,10 @@ final class SnapshotRead implements ActiveRead {
     private final NarrowedRead narrowed;
     private final List<TableView> tables = new ArrayList<>();
     private final Long2ObjectMap<Overlay> oldRows = new Long2ObjectOpenHashMap<>();
+
+    /** The tables that are read whole. To take their rows apart for a copy by columns would cost a scan and a table's room, and save nothing. */
+    private final LongSet dumped = new LongOpenHashSet();
+
     private final LogWalk laterChanges;
     private final long firstPlace;
     private final long endPlace;
@@ -107,6 +116,12 @@ final class SnapshotRead implements ActiveRead {
             // A captured table has no past from before it was last whole, since a copy takes no position.
             anyPurged |= database.table(selected.tableId()).isPurged()
                     || (definition != null && position < definition.copiedAt());
+            if (narrowed.isDump()
+                    && projector.paddingBytes() <= MOST_STRIPE_PADDING
+                    && definition != null
+                    && selected.columns().length == definition.columns().size()) {
+                dumped.add(selected.tableId());
+            }
             oldRows.computeIfAbsent(selected.tableId(), _ -> new Overlay(false));
             tables.add(narrowed.imageOf(database.table(selected.tableId())));
         }
@@ -168,8 +183,9 @@ final class SnapshotRead implements ActiveRead {
             long id = projector.selection().tables().get(table).tableId();
             scanned = tables.get(table).underImageOf(oldRows.get(id));
             Spilled spilled = scanned.ownFiles();
-            ColumnCopy copy =
-                    spilled == null || projector.paddingBytes() > MOST_STRIPE_PADDING ? null : copies.of(id, spilled);
+            ColumnCopy copy = spilled == null || projector.paddingBytes() > MOST_STRIPE_PADDING || dumped.contains(id)
+                    ? null
+                    : copies.of(id, spilled);
             if (copy != null) {
                 scanned = scanned.overFiles();
                 columns = new ColumnScan(copy, scanned, narrowed, passed, table);
@@ -181,7 +197,11 @@ final class SnapshotRead implements ActiveRead {
         for (int pages = 0;
                 table < tables.size() && pages < CHUNK_PAGES && projector.byteSize() + passed.byteSize() < CHUNK_BYTES;
                 pages++) {
-            if (columns == null) {
+            if (dumped.contains(projector.selection().tables().get(table).tableId())) {
+                long end = Math.min(endPlace, place + scanned.placesOf(STRETCH_BYTES));
+                scanned.scanStretch(place, end, (key, row) -> projector.addRow(table, key, row));
+                place = end;
+            } else if (columns == null) {
                 scanPage(endPlace);
             } else {
                 long end = columns.scanStripe(place, Math.min(endPlace, place + scanned.placesOf(CHUNK_BYTES)));

@@ -7,6 +7,7 @@ import io.freshet.storage.MapImage;
 import io.freshet.storage.Spilled;
 import io.freshet.storage.SpillingMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record TableView(List<RowMapView> layers) {
     private static final long PAGE_BYTES = 1 << 20;
+    private static final int FILTER_BITS = 1 << 16;
 
     /** Scanning so many rows on disk takes about as long as looking one up. */
     private static final int ROWS_PER_LOOKUP = 6;
@@ -89,6 +91,25 @@ public record TableView(List<RowMapView> layers) {
             });
         }
         return end;
+    }
+
+    /** Visits the rows in some thousands of keys' places. It searches the files once, and looks few keys up in the layers above them. */
+    public void scanStretch(long from, long to, RowMapView.Visitor visitor) {
+        BitSet seen = new BitSet(FILTER_BITS);
+        for (int depth = 0; depth < layers.size(); depth++) {
+            int layersAbove = depth;
+            boolean mayBeCovered = !seen.isEmpty();
+            boolean mayCover = depth + 1 < layers.size();
+            layers.get(depth).scan(from, to, (key, value) -> {
+                int bit = mayBeCovered || mayCover ? (int) key.place() & (FILTER_BITS - 1) : 0;
+                if (Overlay.rowOf(value) != null && !(mayBeCovered && seen.get(bit) && isCovered(key, layersAbove))) {
+                    visitor.visit(key, value);
+                }
+                if (mayCover) {
+                    seen.set(bit);
+                }
+            });
+        }
     }
 
     /**

@@ -133,9 +133,16 @@ public final class Backup {
         Manifest manifest = findMoment(admin);
         ClusterConfig config = withSourcesOf(manifest, admin.config());
         AtomicLong rows = new AtomicLong();
+        AtomicLong readBack = new AtomicLong();
+        int version = admin.env().current().version().get();
         List<SideBySide.Task> tasks = new ArrayList<>();
         for (String source : config.sources()) {
-            tasks.add(() -> rows.addAndGet(dump(admin, source, manifest, backup)));
+            tasks.add(() -> {
+                try (RowWriter writer = RowWriter.of(backup, source, version)) {
+                    rows.addAndGet(SourceDump.run(admin.env(), source, manifest, writer));
+                    readBack.addAndGet(writer.finish());
+                }
+            });
         }
         for (SourceDef source : SavedLogs.sourcesIn(manifest)) {
             tasks.add(() -> rows.addAndGet(SavedLogs.save(admin.env(), source, backup)));
@@ -161,7 +168,7 @@ public final class Backup {
         backup.finish(
                 manifest,
                 checksums -> require(
-                        new WholeBackup(backup, checksums).verifyRows() == rows.get(),
+                        readBack.get() + new WholeBackup(backup, checksums).verifyAllButPieces() == rows.get(),
                         "the backup does not read as it was written"));
         return new Summary(
                 rows.get(),
@@ -210,15 +217,6 @@ public final class Backup {
                 .thenComposeAsync(writer -> writer.tell(new Operation.Alter(table)), env)
                 .join();
         require(told, "found no moment to back up: no answer from " + table.source());
-    }
-
-    private static long dump(Admin admin, String source, Manifest manifest, BackupFiles backup) throws IOException {
-        try (RecordFile<SavedRows> file =
-                new RecordFile<>(backup.create(BackupFiles.rowsOf(source)), SavedRows.class)) {
-            long position = manifest.frontier().position(source);
-            return SourceDump.start(admin.env().fork(source), source, manifest.tablesOf(source), position, file)
-                    .join();
-        }
     }
 
     private static boolean isReadyFollower(@Nullable NodeStatus status) {

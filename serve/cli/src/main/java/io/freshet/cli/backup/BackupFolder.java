@@ -23,7 +23,7 @@ import java.util.regex.Pattern;
 public final class BackupFolder extends BackupFiles {
     /** The names that a backup writes. */
     private static final Pattern OWN =
-            Pattern.compile("store-\\d+|.+\\.rows\\.gz|manifest\\.gz|cluster-at-backup\\.json|SHA256SUMS");
+            Pattern.compile("store-\\d+|.+\\.rows(\\.gz|-\\d+)|manifest\\.gz|cluster-at-backup\\.json|SHA256SUMS");
 
     private final Path root;
 

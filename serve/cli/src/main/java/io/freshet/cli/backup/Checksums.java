@@ -51,9 +51,9 @@ record Checksums(BackupFiles backup, SequencedMap<String, String> hashes) {
                 .getBytes(StandardCharsets.UTF_8);
     }
 
-    /** Requires that a file that has been read to its end is the one that the backup was made with. */
-    void verify(String name, MessageDigest read) {
-        requireSame(name, hex(read).equals(hashes.get(name)));
+    /** Requires that a file with this hash is the one that the backup was made with. */
+    void verify(String name, String hash) {
+        requireSame(name, hash.equals(hashes.get(name)));
     }
 
     /** Whether the backup was made with a file, or a folder that has files, of this name. */

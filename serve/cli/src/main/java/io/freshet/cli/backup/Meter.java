@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import me.tongfei.progressbar.DelegatingProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;
@@ -34,12 +35,19 @@ final class Meter {
         this.out = out;
     }
 
-    synchronized OutputStream counting(OutputStream to) {
+    /** It also adds the bytes to {@code size}. */
+    synchronized OutputStream counting(OutputStream to, AtomicLong size) {
         ProgressBar own = bar == null ? begin("Writing", UNKNOWN) : bar;
         return new FilterOutputStream(to) {
             @Override
+            public void write(int value) throws IOException {
+                write(new byte[] {(byte) value});
+            }
+
+            @Override
             public void write(byte[] bytes, int offset, int length) throws IOException {
                 to.write(bytes, offset, length);
+                size.addAndGet(length);
                 own.stepBy(length);
             }
         };

@@ -28,13 +28,17 @@ final class RecordFile<T> implements Closeable {
     private final DataOutputStream out;
 
     RecordFile(OutputStream file, Class<T> type) throws IOException {
+        this(file, type, VERSION);
+    }
+
+    RecordFile(OutputStream file, Class<T> type, int version) throws IOException {
         codec = Codec.of(type);
         out = new DataOutputStream(new GZIPOutputStream(file, BUFFER_BYTES) {
             {
                 def.setLevel(Deflater.BEST_SPEED);
             }
         });
-        out.writeInt(VERSION);
+        out.writeInt(version);
     }
 
     static int versionOf(InputStream file, String name) throws IOException {
@@ -51,9 +55,9 @@ final class RecordFile<T> implements Closeable {
         try (DataInputStream in =
                 new DataInputStream(new BufferedInputStream(new GZIPInputStream(file, BUFFER_BYTES)))) {
             int version = in.readInt();
-            if (version < 1 || version > VERSION) {
+            if (version < 1 || version > Piece.LIST_VERSION) {
                 throw new IOException(
-                        name + " has format " + version + ", and this build reads formats up to " + VERSION);
+                        name + " has format " + version + ", and this build reads formats up to " + Piece.LIST_VERSION);
             }
             for (int length = in.readInt(); length >= 0; length = in.readInt()) {
                 consumer.accept(codec.decode(in.readNBytes(length)));

@@ -11,16 +11,13 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * The backups under one prefix of a bucket. Each has a folder there, named by its time, its cluster and a random number. Clusters may share
@@ -135,17 +132,21 @@ public final class Shelf implements AutoCloseable {
 
     /** The latest first. */
     private List<Entry> entries(List<String> uploading) throws IOException {
-        Set<String> objects = bucket.list(prefix).keySet();
-        return Stream.concat(objects.stream(), uploading.stream())
-                .map(object -> OBJECT.matcher(object.substring(prefix.length())))
-                .filter(Matcher::matches)
-                .map(name -> new Entry(
-                        prefix + name.group(1),
-                        name.group(2),
-                        name.group(3),
-                        objects.contains(prefix + name.group(1) + BucketBackup.LAST_OBJECT)))
-                .distinct()
-                .sorted(Comparator.comparing(Entry::prefix).reversed())
-                .toList();
+        TreeMap<String, Entry> entries = new TreeMap<>();
+        uploading.forEach(object -> note(entries, object, false));
+        bucket.list(prefix, (object, _) -> note(entries, object, true));
+        return List.copyOf(entries.reversed().values());
+    }
+
+    private void note(Map<String, Entry> entries, String object, boolean isStored) {
+        Matcher name = OBJECT.matcher(object.substring(prefix.length()));
+        if (name.matches()) {
+            String folder = prefix + name.group(1);
+            boolean isWhole = isStored && object.equals(folder + BucketBackup.LAST_OBJECT);
+            entries.merge(
+                    folder,
+                    new Entry(folder, name.group(2), name.group(3), isWhole),
+                    (known, next) -> known.isWhole ? known : next);
+        }
     }
 }

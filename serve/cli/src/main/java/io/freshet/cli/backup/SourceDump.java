@@ -1,54 +1,79 @@
 package io.freshet.cli.backup;
 
 import io.freshet.cli.CommandException;
+import io.freshet.cli.backup.BackupFolder.Manifest;
 import io.freshet.core.KeyRange;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
+import io.freshet.source.Narrowing;
 import io.freshet.source.Selection;
 import io.freshet.source.SourceReader;
 import io.freshet.source.SourceReader.TableRows;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Reads one source's tables at a position into a file. It blocks its loop to write, so it needs one of its own. */
+/** Reads one key range of a source's tables at a position. It blocks its loop to write, so it needs one of its own. */
 final class SourceDump implements SourceReader.Sink<TableRows> {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
     private final Env env;
     private final String source;
-    private final RecordFile<SavedRows> file;
+    private final RowWriter writer;
     private final SourceReader.RowStream stream;
     private final CompletableFuture<Long> done = new CompletableFuture<>();
     private long rows;
 
-    private SourceDump(Env env, String source, List<TableDef> tables, RecordFile<SavedRows> file) {
+    private SourceDump(Env env, String source, List<TableDef> tables, KeyRange range, RowWriter writer) {
         List<Selection.TableColumns> everything = tables.stream()
                 .map(table -> Selection.TableColumns.of(
                         table, IntStream.range(0, table.columns().size()).toArray()))
                 .toList();
         this.env = env;
         this.source = source;
-        this.file = file;
-        this.stream = SourceReader.connect(env, source).open(new Selection(everything, new KeyRange(0, 1)));
+        this.writer = writer;
+        this.stream = SourceReader.connect(env, source).open(new Selection(everything, range), Narrowing.ALL_IN_BULK);
     }
 
-    /** Gives the number of rows. */
-    static CompletableFuture<Long> start(
-            Env env, String source, List<TableDef> tables, long position, RecordFile<SavedRows> file) {
-        return CompletableFuture.supplyAsync(() -> new SourceDump(env, source, tables, file), env)
-                .thenComposeAsync(dump -> dump.read(position), env);
+    /** Reads all the source's ranges side by side, and gives the number of rows. The first that fails ends the others. */
+    static long run(Env env, String source, Manifest manifest, RowWriter writer) {
+        List<TableDef> tables = manifest.tablesOf(source);
+        long position = manifest.frontier().position(source);
+        int count = tables.isEmpty() ? 1 : SideBySide.WIDTH;
+        List<Env> loops = Stream.generate(() -> env.fork(source)).limit(count).toList();
+        try {
+            CompletableFuture<Void> failed = new CompletableFuture<>();
+            List<CompletableFuture<Long>> ranges = new ArrayList<>();
+            for (Env loop : loops) {
+                KeyRange range = new KeyRange(ranges.size(), count);
+                ranges.add(CompletableFuture.supplyAsync(() -> new SourceDump(loop, source, tables, range, writer), loop)
+                        .thenComposeAsync(dump -> dump.read(position), loop));
+                var _ = ranges.getLast().whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        failed.completeExceptionally(failure);
+                    }
+                });
+            }
+            CompletableFuture.anyOf(failed, CompletableFuture.allOf(ranges.toArray(CompletableFuture<?>[]::new)))
+                    .join();
+            return ranges.stream().mapToLong(CompletableFuture::join).sum();
+        } finally {
+            loops.forEach(Env::close);
+        }
     }
 
     @Override
     public void onChunk(TableRows chunk) {
         try {
-            file.append(new SavedRows(chunk.table(), chunk.rows()));
+            writer.append(new SavedRows(chunk.table(), chunk.rows()));
             rows += chunk.rows().size();
-        } catch (IOException e) {
-            fail(e.toString());
+        } catch (IOException | RuntimeException e) {
+            fail(Objects.requireNonNullElse(e.getMessage(), e.toString()));
         }
     }
 

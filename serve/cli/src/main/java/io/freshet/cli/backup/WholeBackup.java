@@ -66,11 +66,28 @@ final class WholeBackup {
 
     /** Reads every source's rows to the end, and counts them. */
     long verifyRows() throws IOException {
+        return verifyRows(true);
+    }
+
+    /** The same without the pieces, which their writer has read back. Their lists are read. */
+    long verifyAllButPieces() throws IOException {
+        return verifyRows(false);
+    }
+
+    private long verifyRows(boolean withPieces) throws IOException {
         AtomicLong rows = new AtomicLong();
+        Consumer<SavedRows> count = chunk -> rows.addAndGet(chunk.rows().size());
         List<SideBySide.Task> tasks = new ArrayList<>();
         for (String source : config.sources()) {
-            tasks.add(
-                    () -> readRows(source, chunk -> rows.addAndGet(chunk.rows().size())));
+            tasks.add(() -> {
+                List<Piece> pieces = readOwnFile(source, count);
+                try (SideBySide reading = SideBySide.forPieces()) {
+                    for (Piece piece : withPieces ? pieces : List.<Piece>of()) {
+                        reading.start(() -> piece.read(files, count));
+                    }
+                    reading.await();
+                }
+            });
         }
         for (SourceDef source : SavedLogs.sourcesIn(manifest)) {
             tasks.add(() -> readLog(source.name(), piece -> rows.addAndGet(SavedLogs.rowsIn(piece))));
@@ -80,11 +97,28 @@ final class WholeBackup {
     }
 
     void readLog(String source, Consumer<SavedLog> consumer) throws IOException {
-        read(source, (in, name) -> RecordFile.read(in, name, SavedLog.class, consumer));
+        read(source, version, (in, name) -> RecordFile.read(in, name, SavedLog.class, consumer));
     }
 
     void readRows(String source, Consumer<SavedRows> consumer) throws IOException {
-        read(source, (in, name) -> RecordFile.read(in, name, SavedRows.class, consumer));
+        for (Piece piece : readOwnFile(source, consumer)) {
+            piece.read(files, consumer);
+        }
+    }
+
+    /** Hands over the rows that the source's file has itself, and gives the pieces that it lists. */
+    private List<Piece> readOwnFile(String source, Consumer<SavedRows> consumer) throws IOException {
+        List<Piece> pieces = new ArrayList<>();
+        if (checksums != null && checksums.hashes().containsKey(Piece.nameOf(source, 1))) {
+            Consumer<String> listed = hash -> pieces.add(new Piece(Piece.nameOf(source, pieces.size() + 1), hash));
+            read(source, Piece.LIST_VERSION, (in, name) -> RecordFile.read(in, name, String.class, listed));
+            for (Piece piece : pieces) {
+                checksums.verify(piece.name(), piece.hash());
+            }
+        } else {
+            read(source, version, (in, name) -> RecordFile.read(in, name, SavedRows.class, consumer));
+        }
+        return pieces;
     }
 
     /**
@@ -109,12 +143,12 @@ final class WholeBackup {
         int from(InputStream in, String name) throws IOException;
     }
 
-    private void read(String source, Reading reading) throws IOException {
+    private void read(String source, int expected, Reading reading) throws IOException {
         String name = BackupFiles.rowsOf(source);
         try (DigestInputStream in = new DigestInputStream(files.open(name), Checksums.newDigest())) {
             int found = reading.from(in, files.describe(name));
             verify(name, in);
-            require(found == version, files.describe(name) + " belongs to another backup");
+            require(found == expected, files.describe(name) + " belongs to another backup");
         }
     }
 
@@ -128,7 +162,7 @@ final class WholeBackup {
 
     private void verify(String name, DigestInputStream read) {
         if (checksums != null) {
-            checksums.verify(name, read.getMessageDigest());
+            checksums.verify(name, Checksums.hex(read.getMessageDigest()));
         }
     }
 }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
@@ -73,11 +74,17 @@ public final class Bucket implements AutoCloseable {
     /** The size of each object whose key starts so. */
     public Map<String, Long> list(String prefix) throws IOException {
         Map<String, Long> sizes = new HashMap<>();
-        return call(prefix, s3 -> {
+        list(prefix, sizes::put);
+        return sizes;
+    }
+
+    /** The same, for more objects than should be kept in memory. */
+    public void list(String prefix, BiConsumer<String, Long> each) throws IOException {
+        call(prefix, s3 -> {
             s3.listObjectsV2Paginator(list -> list.bucket(name).prefix(prefix))
                     .contents()
-                    .forEach(object -> sizes.put(object.key(), object.size()));
-            return sizes;
+                    .forEach(object -> each.accept(object.key(), object.size()));
+            return each;
         });
     }
 

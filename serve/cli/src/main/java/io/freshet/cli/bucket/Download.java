@@ -5,13 +5,14 @@ import static io.freshet.cli.bucket.Transfers.PART_BYTES;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import software.amazon.awssdk.core.exception.RetryableException;
 
 /** Reads an object a few ranges ahead. Each is a request of its own, so a slow reader or a broken connection costs only that one. */
 final class Download extends InputStream {
     private final Bucket bucket;
     private final String key;
     private final long size;
-    private final Transfers<byte[]> fetching = new Transfers<>();
+    private final Transfers<InputStream> fetching = new Transfers<>();
     private InputStream current = nullInputStream();
     private long asked;
 
@@ -39,16 +40,12 @@ final class Download extends InputStream {
     private InputStream current() throws IOException {
         while (current.available() == 0 && (asked < size || !fetching.isEmpty())) {
             while (asked < size && !fetching.isFull()) {
-                String range = "bytes=" + asked + "-" + (Math.min(asked + PART_BYTES, size) - 1);
+                long from = asked;
                 asked += PART_BYTES;
-                fetching.start(() -> bucket.call(
-                                key,
-                                s3 -> s3.getObjectAsBytes(get ->
-                                        get.bucket(bucket.name()).key(key).range(range)))
-                        .asByteArrayUnsafe());
+                fetching.start(() -> fetch(from, (int) Math.min(PART_BYTES, size - from)));
             }
             try {
-                current = new ByteArrayInputStream(fetching.awaitFirst());
+                current = fetching.awaitFirst();
             } catch (IOException e) {
                 // A later read must not pass over the gap.
                 current = nullInputStream();
@@ -57,5 +54,18 @@ final class Download extends InputStream {
             }
         }
         return current;
+    }
+
+    private InputStream fetch(long from, int length) throws IOException {
+        String range = "bytes=" + from + "-" + (from + length - 1);
+        byte[] bytes = new byte[length];
+        return bucket.call(
+                key, s3 -> s3.getObject(get -> get.bucket(bucket.name()).key(key).range(range), (_, body) -> {
+                    try {
+                        return new ByteArrayInputStream(bytes, 0, body.readNBytes(bytes, 0, length));
+                    } catch (IOException e) {
+                        throw RetryableException.create("the answer broke off", e);
+                    }
+                }));
     }
 }

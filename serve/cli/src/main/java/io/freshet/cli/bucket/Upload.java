@@ -3,10 +3,12 @@ package io.freshet.cli.bucket;
 import static io.freshet.cli.bucket.Transfers.PART_BYTES;
 
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.SequenceInputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -16,13 +18,17 @@ import software.amazon.awssdk.services.s3.model.CompletedPart;
 final class Upload extends OutputStream {
     private static final int MOST_PARTS = 10_000;
 
+    /** The collector never copies an array of over half its region, which the launcher makes 2 MiB. */
+    private static final int BLOCK_BYTES = 2_000_000;
+
     private final Bucket bucket;
     private final String key;
-    private final ByteArrayOutputStream filling = new ByteArrayOutputStream();
+    private final List<ByteBuffer> filling = new ArrayList<>();
     private final Transfers<CompletedPart> sending = new Transfers<>();
     private final List<CompletedPart> sent = new ArrayList<>();
     private @Nullable String id;
     private @Nullable IOException failure;
+    private int fillingBytes;
     private int parts;
     private boolean isClosed;
 
@@ -40,11 +46,15 @@ final class Upload extends OutputStream {
     public void write(byte[] bytes, int offset, int length) throws IOException {
         requireSound();
         for (int done = 0; done < length; ) {
-            if (filling.size() == PART_BYTES) {
+            if (fillingBytes == PART_BYTES) {
                 sendPart();
             }
-            int taken = Math.min(length - done, PART_BYTES - filling.size());
-            filling.write(bytes, offset + done, taken);
+            if (filling.isEmpty() || !filling.getLast().hasRemaining()) {
+                filling.add(ByteBuffer.allocate(Math.min(BLOCK_BYTES, PART_BYTES - fillingBytes)));
+            }
+            int taken = Math.min(length - done, filling.getLast().remaining());
+            filling.getLast().put(bytes, offset + done, taken);
+            fillingBytes += taken;
             done += taken;
         }
     }
@@ -114,9 +124,14 @@ final class Upload extends OutputStream {
     }
 
     private RequestBody takeBody() {
-        byte[] bytes = filling.toByteArray();
-        filling.reset();
+        List<ByteBuffer> blocks = List.copyOf(filling);
+        int length = fillingBytes;
+        filling.clear();
+        fillingBytes = 0;
         return RequestBody.fromContentProvider(
-                () -> new ByteArrayInputStream(bytes), bytes.length, "application/octet-stream");
+                () -> new SequenceInputStream(Collections.enumeration(
+                        blocks.stream().map(block -> new ByteArrayInputStream(block.array(), block.arrayOffset(), block.position())).toList())),
+                length,
+                "application/octet-stream");
     }
 }

@@ -26,6 +26,7 @@ final class BucketOptions {
             throw new CommandException("backups in a bucket are encrypted, so give --key-file."
                     + " Make a key with openssl rand -base64 32, and keep a copy away from the cluster");
         }
+        Thread.ofPlatform().daemon().name("rehearsal").start(BackupKey::rehearse);
         return new Shelf(url, new BackupKey(new String(Files.readAllBytes(keyFile), StandardCharsets.UTF_8)), progress);
     }
 

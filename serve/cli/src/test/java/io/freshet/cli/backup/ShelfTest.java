@@ -41,7 +41,7 @@ class ShelfTest {
     private static final PrintWriter QUIET = new PrintWriter(Writer.nullWriter());
     private static final int ROW_BYTES = 100_000;
 
-    /** Enough for three parts. */
+    /** Enough for three parts of one file, or five pieces. */
     private static final int MANY_ROWS = 350;
 
     private static S3Server server;
@@ -229,13 +229,15 @@ class ShelfTest {
     }
 
     private static void write(BucketBackup backup, ClusterConfig cluster, Content content) throws IOException {
-        try (RecordFile<SavedRows> file = new RecordFile<>(backup.create(BackupFiles.rowsOf("a")), SavedRows.class)) {
+        // Half are in pieces, and half in one file.
+        try (RowWriter file = RowWriter.of(backup, "a", RowWriter.FIRST_WITH_PIECES - (int) (content.seed >>> 63))) {
             Random random = new Random(content.seed);
             for (int i = 0; i < content.rows; i++) {
                 file.append(new SavedRows(0, row(random)));
             }
             // Two backups without rows would have one file of them, and could trade it.
             file.append(new SavedRows((int) content.seed, RowBatch.EMPTY));
+            file.finish();
         }
         try (OutputStream out = backup.create(BackupFiles.CONFIG)) {
             out.write(cluster.toJson());
