@@ -11,6 +11,7 @@ sources: [main]
 # Cluster settings, such as {moments.interval_ms: "50"}. A change restarts the pods in turn.
 settings: {}
 # A secret of your own with the keys "secret" and "password". Without one, the install makes one.
+# For backup.restoreFrom it must be a new one, and also have "history": the microseconds since 1970.
 existingSecret: ""
 # A secret with tls.crt and tls.key, in PKCS#8, that gateways show their clients. Without one, each makes up a certificate.
 tlsSecret: ""

@@ -87,7 +87,12 @@ securityContext:
   projected:
     defaultMode: 0440
     sources:
-      - secret: {name: {{ .root.Values.existingSecret | default .root.Release.Name | quote }}}
+      - secret:
+          name: {{ .root.Values.existingSecret | default .root.Release.Name | quote }}
+          {{- if .root.Values.backup.restoreFrom }}
+          # Where Helm can't look at the secret, this keeps a pod from starting without a history.
+          items: [{key: secret, path: secret}, {key: password, path: password}, {key: history, path: history}]
+          {{- end }}
       {{- with .more }}
       - secret: {name: {{ quote . }}}
       {{- end }}
