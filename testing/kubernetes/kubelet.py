@@ -89,7 +89,8 @@ class Pod:
         folder.mkdir(parents=True, exist_ok=True)
         files = {}
         for source in volume.get("projected", {}).get("sources", []):
-            files |= self.secret(source["secret"]["name"])
+            found = self.secret(source["secret"]["name"])
+            files |= {item["path"]: found[item["key"]] for item in source["secret"].get("items", [])} or found
         for name, content in files.items():
             (folder / name).write_text(content)
             (folder / name).chmod(volume["projected"]["defaultMode"])
@@ -124,6 +125,8 @@ class Pod:
             self.deleted.wait(3)
 
     def stop(self, process: subprocess.Popen) -> None:
+        if process.poll() is None:
+            self.note("is told to stop" if self.grace else "is killed")
         with contextlib.suppress(OSError, ValueError, subprocess.TimeoutExpired):
             first = int(Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text())
             os.kill(first, signal.SIGTERM if self.grace else signal.SIGKILL)
@@ -140,7 +143,12 @@ class Pod:
         except OSError:
             return False
 
+    def note(self, news: str) -> None:
+        with open(self.kubelet.folder / "timeline.log", "a") as log:
+            print(f"{datetime.now(UTC):%H:%M:%S.%f}"[:-4], self.name, news, file=log)
+
     def report(self, phase: str) -> None:
+        self.note("is ready" if self.is_ready else f"is {phase.lower()} at {self.address}, and not ready")
         now = datetime.now(UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
         ready = {"type": "Ready", "status": str(self.is_ready), "lastTransitionTime": now}
         status = {"phase": phase, "podIP": self.address, "conditions": [ready]}

@@ -56,8 +56,8 @@ class SpilledSnapshotsTest {
                 "UPDATE s.accounts SET balance = balance + 1 WHERE id % 3 = 0")) {
             expected.put(SimulatedSource.position(source.commit(change)), source.select(query));
             source.sim.runFor(Duration.ofSeconds(2));
-            expected.forEach((position, rows) ->
-                    assertThat(snapshot(position, query, expected.size(), isDump)).isEqualTo(rows));
+            expected.forEach((position, rows) -> assertThat(snapshot(position, query, expected.size(), isDump))
+                    .isEqualTo(rows));
         }
     }
 

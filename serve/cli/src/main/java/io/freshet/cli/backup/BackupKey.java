@@ -31,8 +31,7 @@ public final class BackupKey {
                 key.matches("[A-Za-z0-9+/]{43}="),
                 "a backup's key is 32 random bytes in Base64: make one with openssl rand -base64 32");
         try {
-            cipher =
-                    new AesGcmHkdfStreaming(Base64.getDecoder().decode(key), MAC, KEY_BYTES, SEGMENT_BYTES, 0);
+            cipher = new AesGcmHkdfStreaming(Base64.getDecoder().decode(key), MAC, KEY_BYTES, SEGMENT_BYTES, 0);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("these parameters are valid", e);
         }
@@ -44,7 +43,8 @@ public final class BackupKey {
      */
     public static void rehearse() {
         try {
-            StreamingAead brief = new AesGcmHkdfStreaming(new byte[KEY_BYTES], MAC, KEY_BYTES, REHEARSED_SEGMENT_BYTES, 0);
+            StreamingAead brief =
+                    new AesGcmHkdfStreaming(new byte[KEY_BYTES], MAC, KEY_BYTES, REHEARSED_SEGMENT_BYTES, 0);
             ByteArrayOutputStream sealed = new ByteArrayOutputStream();
             byte[] segment = new byte[REHEARSED_SEGMENT_BYTES];
             try (OutputStream out =

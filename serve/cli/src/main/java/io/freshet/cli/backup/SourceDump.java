@@ -51,8 +51,9 @@ final class SourceDump implements SourceReader.Sink<TableRows> {
             List<CompletableFuture<Long>> ranges = new ArrayList<>();
             for (Env loop : loops) {
                 KeyRange range = new KeyRange(ranges.size(), count);
-                ranges.add(CompletableFuture.supplyAsync(() -> new SourceDump(loop, source, tables, range, writer), loop)
-                        .thenComposeAsync(dump -> dump.read(position), loop));
+                ranges.add(
+                        CompletableFuture.supplyAsync(() -> new SourceDump(loop, source, tables, range, writer), loop)
+                                .thenComposeAsync(dump -> dump.read(position), loop));
                 var _ = ranges.getLast().whenComplete((_, failure) -> {
                     if (failure != null) {
                         failed.completeExceptionally(failure);

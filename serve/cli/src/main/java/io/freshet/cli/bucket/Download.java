@@ -60,7 +60,8 @@ final class Download extends InputStream {
         String range = "bytes=" + from + "-" + (from + length - 1);
         byte[] bytes = new byte[length];
         return bucket.call(
-                key, s3 -> s3.getObject(get -> get.bucket(bucket.name()).key(key).range(range), (_, body) -> {
+                key,
+                s3 -> s3.getObject(get -> get.bucket(bucket.name()).key(key).range(range), (_, body) -> {
                     try {
                         return new ByteArrayInputStream(bytes, 0, body.readNBytes(bytes, 0, length));
                     } catch (IOException e) {

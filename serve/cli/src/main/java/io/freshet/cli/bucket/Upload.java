@@ -129,8 +129,9 @@ final class Upload extends OutputStream {
         filling.clear();
         fillingBytes = 0;
         return RequestBody.fromContentProvider(
-                () -> new SequenceInputStream(Collections.enumeration(
-                        blocks.stream().map(block -> new ByteArrayInputStream(block.array(), block.arrayOffset(), block.position())).toList())),
+                () -> new SequenceInputStream(Collections.enumeration(blocks.stream()
+                        .map(block -> new ByteArrayInputStream(block.array(), block.arrayOffset(), block.position()))
+                        .toList())),
                 length,
                 "application/octet-stream");
     }

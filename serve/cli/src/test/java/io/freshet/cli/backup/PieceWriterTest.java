@@ -65,7 +65,8 @@ class PieceWriterTest {
         for (int number = 1; number <= 3; number++) {
             String name = Piece.nameOf("a", number);
             Path aside = Files.move(folder.resolve(name), folder.resolve("aside"));
-            Files.write(sums, lines.stream().filter(line -> !line.endsWith(name)).toList());
+            Files.write(
+                    sums, lines.stream().filter(line -> !line.endsWith(name)).toList());
 
             assertThatThrownBy(() -> WholeBackup.open(backup).verifyRows())
                     .isInstanceOfAny(IOException.class, CommandException.class);
