@@ -34,8 +34,8 @@ and the text would still decide until the raise. So those words count as part of
 A search for six lines of the same shape finds about 1,100 pairs in the product, and 28 with identical lines. I went through those 28 and the list of the 200 longest. Nearly all are lists of fields, constructors and tagged records.
 Three were real: seven copies of `ViewDef`'s sixteen fields, the TLS context of Kafka's and MySQL's clients, and how PostgreSQL's and MySQL's lookouts pace their questions. The frozen rules repeat live ones on purpose, and the operators' loops stay apart for speed.
 
-In the bug scripts, 166 now call the harness to follow a PostgreSQL server, read its position, build a release, fake a clock or call Kafka's admin client. What still repeats is siblings that tell one story with a change.
+In the bug scripts, 167 now call the harness to follow a PostgreSQL server, read its position, build a release, fake a clock or call Kafka's admin client. What still repeats is siblings that tell one story with a change.
 
 ## Long files
 
-A file was split where it had a second job with few ties to the first. Those that stay long are one state machine (`Planner`, `Refresh`, `Subscriber`, `Member`), one structure (`Page`, `BTree`) or a list of lookups or cases (`Catalog`, `Property`).
+A file was split where it had a second job with few ties to the first, which left 33 of the 47. `Transaction`, `Leadership` and `InputReader` still have several jobs, which share most of their fields. Most others that stay long are one state machine (`Planner`, `Refresh`, `Subscriber`, `Member`), one structure (`Page`, `BTree`) or a list of lookups or cases (`Catalog`, `Property`).

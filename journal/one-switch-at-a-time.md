@@ -31,7 +31,7 @@ which covers the old leader's `OUTRUN` without naming it.
 
 ## What it saved
 
-The review guessed 450 lines. It deleted about 330 and added about 320, of which the lock is 145. What went is the cases: `OUTRUN`, `ENTANGLED`, `borrows`, `promoteOnly`, `isShared`, and the waits for rivals and followers.
+The review guessed 450 lines. It deleted 343 and added 327, of which the lock is 145. What went is the cases: `OUTRUN`, `ENTANGLED`, `borrows`, `promoteOnly`, `isShared`, and the waits for rivals and followers.
 Two things that the review wanted gone had to stay. `Followers` lets two blocks that replace different plain views of one report both commit, since a block has no lock until its commit.
 And giving up one batch of a switch is still needed for renewals.
 
