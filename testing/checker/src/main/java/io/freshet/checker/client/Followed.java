@@ -55,6 +55,7 @@ abstract class Followed extends Tally implements Meter.Waiter, AutoCloseable {
 
     final void acknowledged(long round) {
         acknowledgedAt.put(round, System.nanoTime());
+        context.verdict().note(source + " has committed round " + round);
         acknowledgedAt.headMap(seen.get()).clear();
     }
 
@@ -66,7 +67,9 @@ abstract class Followed extends Tally implements Meter.Waiter, AutoCloseable {
     final void reached(Sighting sighting, long[] row) {
         context.verdict().check(Promise.REAL_MOMENT, fitsMark(row), () -> sighting + " with " + sighting.rows());
         report(context.meter());
-        seen.accumulateAndGet(row[0], Math::max);
+        if (seen.getAndAccumulate(row[0], Math::max) < row[0]) {
+            context.verdict().note(source + " shows round " + row[0]);
+        }
     }
 
     @Override

@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The benchmark's writers and dispatchers, on the same cluster and sources as the checker's own clients. */
 public final class LumenLoad implements AutoCloseable {
+    /** The record has what the checker's own subscribers see, and of Lumen's only the waits beyond this. */
+    private static final int NOTED_MILLIS = 1000;
+
     private final Gateways gateways;
     private final Verdict verdict;
     private final PrintWriter out;
@@ -69,6 +72,9 @@ public final class LumenLoad implements AutoCloseable {
         tick.worstMsBySources()
                 .forEach((sources, millis) ->
                         meter.add(new Wait(kind, List.of(sources.split("\\+", -1))), Math.round(millis * 1e6)));
+        if (tick.worstMsBySources().values().stream().anyMatch(millis -> millis > NOTED_MILLIS)) {
+            verdict.note("Lumen's subscribers waited, in ms by their views' sources: " + tick.worstMsBySources());
+        }
         if (history != null) {
             history.flush();
         }
