@@ -86,7 +86,7 @@ class ExpirerTest {
             boolean isRefused = false;
             while (expirer.hasMore()) {
                 Expirer.Step step = expirer.next(16_384, _ -> true);
-                isRefused = step != null && random.nextInt(20) == 0;
+                isRefused = step != null && random.nextInt(5) == 0;
                 if (step != null && !isRefused) {
                     make(step, times);
                     logged += step.changes().length;

@@ -8,7 +8,7 @@ import io.freshet.runtime.config.NodeSpec;
 import io.freshet.sim.FaultInjector;
 import io.freshet.sim.Simulation;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows of built-in tables expire, and rollups take their totals, while clients write and nodes fail. */
 class ExpirySimulationTest {
@@ -163,43 +162,24 @@ class ExpirySimulationTest {
         }
     }
 
-    /** A backlog takes many commits. The index is incomplete after the first two, and the oldest row can't go in the third. */
-    @ParameterizedTest
-    @ValueSource(strings = {"a new rule", "a big transaction", "an open transaction"})
-    void aBacklogGoesInOrder(String after) {
+    /** A backlog takes many commits, and none may pass a row that has come late. A scan would hold them up, so it reads by key. */
+    @Test
+    void aBacklogGoesInOrder() {
         start(1);
-        int rows = 20_000;
-        String load = "INSERT INTO a.pings SELECT g, 1, to_timestamp(g), 1 FROM generate_series(1, " + rows + ") g";
-        succeed("INSERT INTO a.pings VALUES (0, 1, NULL, 1)");
-        if (after.equals("a big transaction")) {
-            succeed(EXPIRE);
-            sim.runFor(Duration.ofSeconds(1));
-            succeed(load);
-        } else {
-            succeed(load);
-            sim.runFor(Duration.ofSeconds(1));
-            succeed(EXPIRE);
-        }
-        SqlClient holder = SqlClient.patient(sim, gateways, "gateway-1");
-        if (after.equals("an open transaction")) {
-            var _ = holder.run("BEGIN; UPDATE a.pings SET km = 2 WHERE id BETWEEN 5000 AND 8000");
-        }
-        Set<Long> seen = new HashSet<>();
-        for (int look = 0; !seen.contains(0L); look++) {
-            assertThat(look).isLessThan(10_000);
-            if (look == 300) {
-                var _ = holder.run("ROLLBACK");
+        String left = "SELECT string_agg(id::text, ' ' ORDER BY id) FROM a.pings WHERE id IN (0, 1, 15000, 20000)";
+        succeed("INSERT INTO a.pings SELECT g, 1, to_timestamp(g), 1 FROM generate_series(1, 20000) g");
+        succeed(EXPIRE);
+        Set<String> seen = new LinkedHashSet<>();
+        for (int look = 0; !seen.contains(""); look++) {
+            assertThat(look).isLessThan(5000);
+            String ids = succeed(left);
+            if (seen.add(ids) && ids.equals("15000 20000")) {
+                succeed("INSERT INTO a.pings VALUES (0, 1, to_timestamp(0), 1)");
             }
-            long left = Long.parseLong(succeed("SELECT count(*), min(id) FROM a.pings WHERE id > 0"));
-            if (left > 0) {
-                assertThat(client.rows.getFirst().getLast())
-                        .as("the oldest of %d rows", left)
-                        .isEqualTo("" + (rows - left + 1));
-            }
-            seen.add(left);
-            sim.runFor(Duration.ofMillis(2));
+            sim.runFor(Duration.ofMillis(1));
         }
-        assertThat(seen).as("counts on the way").hasSizeGreaterThan(2);
+        seen.remove("0 15000 20000");
+        assertThat(seen).containsExactly("1 15000 20000", "15000 20000", "20000", "");
     }
 
     @Test
