@@ -44,3 +44,24 @@ append-only, and kept every row that had ever been the latest of a slice. A top-
 
 With that, at `34845f196`, one more run of 70 s took 490,000 a second, on a host that withheld 1.2 cores. The workers fell to 2.2 cores and their disk stayed at 71 MB. **Freshness was no better:** from acknowledgement to the
 latest position, a p50 of 0.48 s and a p99 of 8.1 s. Computing had a p99 of 88 ms, and the stores' applying of 3.8 s. Capture's disk reached 11 GB and its memory 9.5 GB. Five minutes have not been run.
+
+## It is the disk
+
+We had taken the stores' applying for the limit. Three runs of 45 s on a quiet machine of 32 cores, close to `19c944d9d`, say otherwise.
+
+| | Events a second | Freshness: median, p99 | Applying: median, p99 | Cores of capture, stores, workers |
+| --- | --- | --- | --- | --- |
+| As it was | 484,000 | 4.3 s, 7.8 s | 1.4 s, 6.7 s | 5.3, 2.6, 2.7 |
+| Every folder in memory, the broker's too | 496,000 | **104 ms, 168 ms** | 38 ms, 76 ms | 3.8, 2.6, 1.9 |
+| On disk, with steps of up to 4 MB in one piece, 16 MB in flight, and no later replanning | 465,000 | 0.35 s, 5.7 s | 43 ms, 3.3 s | 3.6, 1.8, 1.4 |
+
+No thread is over half busy. The one disk takes 490 to 540 MB a second: about 220 of capture's, 180 to 230 of the stores' and 100 of the broker's. A store's voter writes each change three times, to its log, to a file of history and
+in a checkpoint's 15 s of history.
+
+Syncs took over a quarter of a second every 5 s. That is the period at which the benchmark's topic ended its segments: the broker syncs each, so 16 of them, with 500 MB, went at once.
+Their ends are now spread out. The bytes are the same.
+
+The first run never made up for a stall, since a publisher has only 2 MB in flight and needs over 30 MB a second. The third did, until the disk stayed slow from its 30th second on, for a reason that we don't know.
+Its limits were not kept. A piece of 4 MB would hold every other view of the shard up, for long if its rows are on disk, and the tail was hardly better.
+
+Both runs of the group are also filled again whenever the table has grown eightfold, though they have no join to plan. In memory that took 3 s at 15 million rows, with a worst freshness of 243 ms, so it was left.

@@ -87,6 +87,9 @@ The first makes each step touch a bundle for one row, if times are far out of or
 Waiting for merges has a price. At first a table that was not merged waited for the next order, and under `INSERT`s of 3,000 or 20,000 rows with no pause, expiry took only 5,000 to 13,000 rows a second.
 It now looks again every 2 ms, and takes 14,000 to 17,000, where the old code took 13,000 to 23,000. Those are single runs of 12 s on a busy machine. Several such writers outran both, since expiry makes one commit of 512 rows at a time.
 
+The simulator's computing takes no time, so its tests passed with the old order too: indexes were built and merged between two orders. And a test that scanned the table to watch it held each step up.
+So `PartialIndexTest` and `ExpirerTest` drive the `Expirer` by hand, and the simulation's backlog is read by key. Each fails when the old order is put back.
+
 Rows that a rollup fails on are the exception. To start each step before them would cost what stays, and late rows could keep a pass from ever getting past them.
 
 ## What it costs
@@ -96,6 +99,21 @@ Deleting 100 rows of 2 million by a range took 6 ms from a Python client, agains
 One run through `psql` on a 32-core virtual machine, at `34845f196`: `ALTER TABLE` gave a table of 2 million pings an expiry in 49 ms, and 848,000 of them went into an hourly rollup in 13.3 s. The hourly view's sums were the
 same before and after, and the worst lag sampled was 148 ms. Commits to another table of the source meanwhile had a p50 of 3.5 ms and a p99 of 25 ms.
 
-**The hour at 50,000 events a second was not finished.** It ran on seven cores of a machine that other work kept at a load of 60 to 370, with events expiring after five minutes into a rollup. From its 10th minute to its 37th the
+**The first hour at 50,000 events a second was not finished.** It ran on seven cores of a machine that other work kept at a load of 60 to 370, with events expiring after five minutes into a rollup. From its 10th minute to its 37th the
 cluster and its broker had between 11.3 and 15.1 GB on disk, with no trend. Most of that is the replicas' 15 minutes of log, and the latest-position view, which keeps every event that has yet to expire. Then the starved
 capture nodes held 20 elections in seven minutes, the views fell over six minutes behind, and it was stopped at 20 GB. No frontier had been wrong. It says nothing of freshness, and memory was not recorded.
+
+**The second ran to its end,** close to `48237aeb8`, on six cores that it shared with other work. The machine's load was 50 to 257, and 148 at the median. All 46,680 frontiers of its 181 million events were right,
+and no truck went back to an earlier position. It took 4.4 cores with its broker and driver, 1.9 of them the workers'.
+
+| MB, from the 10th minute to the 60th | Memory | Disk |
+| --- | --- | --- |
+| capture | 3,800 to 4,020 | 6,300 to 8,500 |
+| workers | 1,960 to 2,830 | 2,350 to 3,930 |
+| stores | 790 to 920 | 2,150 to 2,620 |
+| gateways | 440 to 530 | none |
+| controllers | 313, rising to 362 | 1, rising to 9 |
+
+The controllers' rise looks like their log, which had yet to reach its first checkpoint at 64 MB. That was not checked. **The limit of 2 s was missed:** freshness had a median of 0.47 s and a p99 of 26 s.
+The worst of the first four minutes was 55 s, while both runs were being filled again because the table had outgrown their plan, and that of each later four was 3.5 to 15 s. The broker's own acknowledgements
+took up to 6.5 s, so much of that is the machine's. No quiet machine has been tried.

@@ -98,6 +98,18 @@ their commits were 5 s behind. The driver's own loops were 159 ms late at p99, w
 
 Set aside: spacing holds by the share of all commits that they stop. It would bring the 190 ms to 100, but a held source would stand still for a fifth of the time, where the setting promises a tenth.
 
+## Rests by the mean
+
+Two more runs of 20 s on a quiet machine, close to `19c944d9d`, tried giving the standbys cores of their own. Both were void, since the driver was about 100 ms late at p99.
+
+| | commits a second | a hold: median, p99 | sent to Freshet, p99 | freshness: median, p99, worst |
+| --- | --- | --- | --- | --- |
+| as it was | 41,600 | 18, 66 ms | 139 ms | 132, 312, 599 ms |
+| the standbys on three of the servers' 16 cores | 40,413 | 14, 57 ms | 287 ms | 152, 432, 587 ms |
+
+That was worse, and was dropped. But the holds showed something else. Each rest went by the last hold alone, so any hold of over 33 ms was followed by the longest, of 300 ms, and those gaps are the tail.
+Rests now go by a moving mean of eight. In `HoldTurnsTest`, where every tenth hold takes 60 ms and the others 15, the longest gap falls from 315 ms to under 240, and holds take a tenth of the time.
+
 ## Naming the hold sooner
 
 The view said so after 0.8 to 3 s, for two reasons. The controller looked for news at once only when a single source had stalled, and a starved view's sources each go on. And it waited 700 ms, since a lagging standby also makes

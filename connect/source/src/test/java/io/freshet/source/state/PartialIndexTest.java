@@ -2,6 +2,8 @@ package io.freshet.source.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.ExpiryRule;
+import io.freshet.catalog.Property;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.storage.Slice;
@@ -20,15 +22,15 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.freshet.catalog.ExpiryRule;
-import io.freshet.catalog.Property;
 
 /** A range index gets rows in the order of their hashes, so expiry must not go by one that lacks some. */
 class PartialIndexTest {
     private static final int ROWS = 5000;
     private static final long HOUR = 3_600_000_000L;
-    private static final TableDef TABLE = new TableDef(1, "s", "t", List.of(ColumnDef.of("at", SqlType.TIMESTAMPTZ)), List.of(0));
-    private static final ExpiryRule RULE = new ExpiryRule(TABLE, new Property.Expiry(1, 0, Interval.of(0, 0, HOUR).toDatum()), List.of());
+    private static final TableDef TABLE =
+            new TableDef(1, "s", "t", List.of(ColumnDef.of("at", SqlType.TIMESTAMPTZ)), List.of(0));
+    private static final ExpiryRule RULE = new ExpiryRule(
+            TABLE, new Property.Expiry(1, 0, Interval.of(0, 0, HOUR).toDatum()), List.of());
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
