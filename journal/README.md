@@ -192,6 +192,8 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [A zone that is lost, and returns](lost-zone.md)
 - [A thousand workers](thousand-workers.md)
 - [A billion rows](billion-rows.md)
+- [Running on Kubernetes](kubernetes.md)
+- [Backups in a bucket](backups-in-a-bucket.md)
 - [Replaying the logs of earlier releases](replaying-earlier-logs.md)
 
 ## Testing
