@@ -72,15 +72,19 @@ def start_bucket(folder: Path) -> subprocess.Popen:
         "-s3.port.iceberg=0",
     ]
     log = (folder / "log").open("w")
-    server = subprocess.Popen(["weed", "server", f"-dir={folder}", *options], stdout=log, stderr=log, cwd=folder)
-    while server.poll() is None:
+    return subprocess.Popen(["weed", "server", f"-dir={folder}", *options], stdout=log, stderr=log, cwd=folder)
+
+
+def make_bucket() -> None:
+    """Returns once it takes objects."""
+    for _ in range(200):
         with contextlib.suppress(AssertionError):
             curl("-X", "PUT", BUCKET)
         with contextlib.suppress(AssertionError):
             curl("-T", __file__, f"{BUCKET}/first")
-            return server
+            return
         time.sleep(0.5)
-    raise SystemExit((folder / "log").read_text())
+    raise SystemExit("SeaweedFS takes no object")
 
 
 def objects(prefix: str) -> list[str]:
@@ -104,6 +108,8 @@ def busy_seconds() -> float:
 
 def measure(launcher: str, scratch: Path, prefix: str) -> None:
     words = "backup", f"--dir={scratch}/cluster", f"--to=s3://backups/{prefix}", f"--key-file={scratch}/key"
+    curl("-X", "DELETE", BUCKET)
+    make_bucket()
     os.sync()
     began, busy = time.monotonic(), busy_seconds()
     _, status, used = os.wait4(subprocess.Popen([launcher, *words], stdout=subprocess.DEVNULL).pid, 0)
@@ -129,13 +135,24 @@ def measure(launcher: str, scratch: Path, prefix: str) -> None:
     )
 
 
+def insert(cluster: Path, text: str) -> None:
+    while True:
+        try:
+            sql(cluster, text)
+            return
+        except AssertionError as refusal:
+            if "Try again later" not in str(refusal):
+                raise
+            time.sleep(1)
+
+
 def load(cluster: Path) -> None:
     for source in SOURCES:
         sql(cluster, TABLE.format(source))
     batches = zip(itertools.cycle(SOURCES), range(1, args.millions * 10**6, BATCH))
     inserts = [ROWS.format(source, first, first + BATCH - 1) for source, first in batches]
     with ThreadPoolExecutor(3 * len(SOURCES)) as threads:
-        list(threads.map(lambda insert: sql(cluster, insert), inserts))
+        list(threads.map(lambda text: insert(cluster, text), inserts))
 
 
 def totals_of(cluster: Path) -> list[str]:
@@ -147,6 +164,7 @@ def main(scratch: Path, cleanups: contextlib.ExitStack) -> None:
     (scratch / "key").write_bytes(base64.b64encode(os.urandom(32)))
     server = start_bucket(scratch / "bucket")
     cleanups.callback(lambda: (server.kill(), server.wait()))
+    make_bucket()
     cleanups.callback(subprocess.run, ["./freshet", "down", "--dir", cluster], capture_output=True)
     run("./freshet", "up", "--dir", cluster, "--port", args.port, "--sources", ",".join(SOURCES))
     began = time.monotonic()
