@@ -5,6 +5,8 @@ The changelog held these lists until 0.5.0, when it had grown to 12,600 words. E
 
 ## 0.5.0
 
+- Logs waited while a worker on the same disk freed the space of deleted files. It now does that gradually.
+- Links waited for a slow or failing name server, even for a name that had had an address. Commands and agents now follow a moved name within a second.
 - Writers that a view had slowed waited up to 30 s after it had caught up.
 - A gateway with too few cores fell ever further behind, and thousands of subscribers who resumed together could stall it.
 - After heavy loss of packets, TCP held a subscriber's stream back for over 20 s. That is now 3 s, on Linux 6.15 and later.
