@@ -35,8 +35,39 @@ The dataflow's benchmark at a quarter of the size, with two slices and a clock t
   loops that begin steps, and writing the moved rows more. An index now stays up to 1.5 times the limit. In `PagedIndexTest`, a use that wavers by a fifth moves it twice in place of 24 times.
 - **Small, busy indexes saved nothing in files.** One of 1.1 MB had a file of 0.3, and up to 1 MB of changes on the heap, which it wrote and merged again and again. That megabyte now counts toward coming back.
 - **A search of a file costs 3 µs, not 1.5.** The two workers read 128,000 blocks a second, for 0.42 cores, half of it in the kernel. The rule that a gigabyte must save a core now uses that figure.
-- **The young generation of 192 MB was collected 2.5 times a second**, for 10 ms each, where the release's was 0.9 times. That is 2.5% of the time, and so all of a p99. It now has up to 320 MB, and a primary's up to 64.
+- **The young generation of 192 MB was collected 2.5 times a second**, for 10 ms each, where the release's was 0.9 times. That is 2.5% of the time, and so all of a p99. It now has up to 320 MB, and a source's voter's up to 64. We thought that only a primary would use those, but followers' heaps grew too, and the nine voters take 200 to 350 MB more.
 - **Reading a thread's CPU time looked the JDK's bean up each time**, through a stream: 0.07 cores in all nodes. The release has that too. A few streams on paths that run once a round were another 0.07.
+
+## At full size
+
+Steady Lumen for 30 s on 32 virtual EPYC cores, one run each. The first two columns had one machine, and the others another. **Only the last run was not void**: hosts withheld up to two cores.
+The gateways hardly changed, so their cores show how slow each host was.
+
+| | 0.4.1 | compaction, checks and the clock (`4016a6790`) | and the rest (`7fb5827d7`) | and 3 GB for a core, not taken |
+| --- | --- | --- | --- | --- |
+| the cores' wait for the host, s | 97 | 77 | 193 | 15 |
+| gateways | 4.88 | 4.87 | 5.13 | 4.72 |
+| workers | 2.89 | 3.70 | 3.51 | 3.11 |
+| ... writing and merging files | 0 | 0.31 | 0.19 | 0.18 |
+| ... collectors | 0.10 | 0.19 | 0.14 | 0.15 |
+| sources | 2.01 | 2.12 | 2.24 | 2.03 |
+| replicas | 0.58 | 0.65 | 0.68 | 0.65 |
+| **all nodes** | 12.36 | 13.38 | 13.67 | 12.49 |
+| ... scaled to gateways of 4.8 | 12.2 | 13.2 | 12.8 | 12.7 |
+| proportional memory, MB | 21,723 | 12,211 | 13,130 | 13,984 |
+| freshness p99, ms | 92 | 142 | 105 | 74 |
+| commit p99, ms | 36 | 158 | 41 | 24 |
+
+So the first changes gained about 1.2 cores in such a run for no memory, and the rest about 0.4 for 0.9 GB. They were not timed one by one; the figures above for each are from profiles.
+Letting a core's saving buy 3 GB gained 0.1 to 0.2 more for 0.7 GB. **About half a core of the regression is left**, nearly all in the workers' reading and writing of files.
+
+## Three failures
+
+Recovery had gone from 3.2 s to 4.6, and the files were the suspect. The threads show another cause. In the 4 s after the lag ends, the holders leap on 6.4 cores, and the standbys take 3.5 more to make the same leaps.
+Standbys [used to linger](waiting-standbys.md) after a burst. `dd4acc0eb` removed that because shadows compute big transactions ahead, but nobody computes a backlog ahead.
+
+With `StandbyPause` put back, the standbys took 0.2 cores in that time, the workers' collectors 0.8 in place of 1.3, and recovery **3.7 s in place of 4.3**. That is one run each on a calm host, both void because the driver was late.
+It is not in the product: it was not tried beside big transactions, and both figures are within the promised 5 s.
 
 ## Deleting files
 
@@ -59,4 +90,5 @@ So a worker's big files now lose their names at once, but stay open until one th
 | Ticks for reads that stay on | Each read costs four sends and seven wake-ups, and sharing them might save 0.2 cores. Every test that we could think of would also slow distant clients who wait for each answer. Not built. |
 | Longer rounds for commits | The median commit is already slower than its target. |
 | One copy of RocksDB's library for all nodes | Each unpacks its own, and has 11 MB of it resident: 130 MB in all. Not built. |
+| 14 threads for a gateway's collector, in place of 8 | Twins in one run paused for 11 and 13 ms. |
 | A quicker fill | Its first 4 s, the `CREATE`s, have a flat profile of cold code, half of it the compiler. |

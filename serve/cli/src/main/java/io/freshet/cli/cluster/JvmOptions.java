@@ -173,7 +173,7 @@ final class JvmOptions {
         return switch (role) {
             case WORKER -> 320;
             case GATEWAY, CAPTURE -> 256;
-            case CONTROLLER, TOOL, SOURCE -> 64; // Only a primary's heap has that much free.
+            case CONTROLLER, TOOL, SOURCE -> 64;
             case REPLICA, STORE -> 32;
         };
     }
