@@ -1,5 +1,6 @@
 package io.freshet.bench;
 
+import io.freshet.bench.branch.Branches;
 import io.freshet.bench.data.Batch;
 import io.freshet.bench.data.Dataset;
 import io.freshet.bench.data.HeavyViews;
@@ -69,6 +70,7 @@ public final class Bench {
             List<String> readThrough,
             List<String> losing,
             Duration losingFor,
+            Branches.Plan branches,
             int heavyViews,
             Sinks.Plan sinks,
             BigPlan big,
@@ -108,12 +110,15 @@ public final class Bench {
         Lumen lumen;
         Timeline timeline;
         Primaries primaries = gateways.primaries();
+        List<String> ofBranches;
         try (profile;
+                Branches branches = new Branches(options.branches(), gateways.pick(0).password(), out);
                 BorrowedRows borrowed =
                         new BorrowedRows(gateways, options.load().copy(), history)) {
             lumen = Lumen.prepare(
                     gateways, options.load(), history, false, data -> prepareBatch(data, history), profile, out);
-            timeline = drive(lumen, primaries);
+            timeline = drive(lumen, primaries, branches);
+            ofBranches = branches.reports();
             borrowed.catchUp();
         }
         beforeRecomputing.run();
@@ -130,7 +135,11 @@ public final class Bench {
         List<Workload.View> views = Stream.concat(load.copy().views(load.workload()).stream(), heavyViews().stream())
                 .toList();
         judge(load.workload(), List.of(history), views, findings, out);
-        return new Report(options, lumen, timeline, primaries, shared.size(), bigFigures, profile.text());
+        Report report = new Report(options, lumen, timeline, primaries, shared.size(), bigFigures, profile.text());
+        for (String ofBranch : ofBranches) {
+            report.addBranch(Report.parse(ofBranch));
+        }
+        return report;
     }
 
     private Frontier prepareBatch(Dataset data, History history) {
@@ -142,7 +151,7 @@ public final class Bench {
         return big.startsLoaded() ? batch.load(gateways, history, out) : Frontier.EMPTY;
     }
 
-    private Timeline drive(Lumen lumen, @Nullable Primaries primaries) throws IOException, SQLException {
+    private Timeline drive(Lumen lumen, @Nullable Primaries primaries, Branches branches) throws IOException, SQLException {
         try (lumen;
                 primaries;
                 Sinks sinks = new Sinks(options.sinks(), lumen.run())) {
@@ -151,11 +160,17 @@ public final class Bench {
             }
             lagReplicas();
             sinks.start(gateways);
-            lumen.start(random, options.length(), out);
+            lumen.subscribe(
+                    random,
+                    all -> branches.deal(all, lumen.run(), options.load().rate(), gateways, options.losing(), random),
+                    out);
+            branches.awaitSubscribed(lumen.run());
+            lumen.startRequests(random, options.length());
             try (Timeline timeline = new Timeline(lumen.run(), cluster, out)) {
                 addHeavyViews(lumen);
-                measure(lumen, timeline);
+                measure(lumen, timeline, branches);
                 sinks.finish(lumen.run().meters().heads(), CATCH_UP_LIMIT);
+                branches.finish(lumen.run(), lumen.run().meters().heads());
                 finish(lumen);
                 return timeline;
             }
@@ -201,7 +216,7 @@ public final class Bench {
         }
     }
 
-    private void measure(Lumen lumen, Timeline timeline) throws IOException, SQLException {
+    private void measure(Lumen lumen, Timeline timeline, Branches branches) throws IOException, SQLException {
         Run run = lumen.run();
         warmUp(run, timeline);
         if (!run.copy().isAlone()) {
@@ -209,6 +224,7 @@ public final class Bench {
             run.supervisor().sleep(AFTER_MEETING);
         }
         timeline.openWindow();
+        branches.openWindow(options.length());
         if (batch == null) {
             profile.begin("The scenario " + options.scenario(), "Under load");
         }
@@ -230,6 +246,7 @@ public final class Bench {
         run.supervisor()
                 .sleep(options.length()
                         .minusNanos(Clock.now() - run.meters().window().start()));
+        branches.closeWindow();
         timeline.closeWindow();
         profile.pause();
         if (options.losingFor().isPositive()) {

@@ -1,5 +1,7 @@
 package io.freshet.bench;
 
+import java.util.function.UnaryOperator;
+import io.freshet.bench.drive.Desk;
 import io.freshet.bench.data.Dataset;
 import io.freshet.bench.data.Workload;
 import io.freshet.bench.drive.Dispatchers;
@@ -98,9 +100,17 @@ public record Lumen(Run run, Commits traffic, Writers writers, Dispatchers dispa
 
     /** Starts the subscribers, then the commits and the reads. The reads are sampled for a window of this length. */
     public void start(SplittableRandom random, Duration window, PrintWriter out) {
+        subscribe(random, UnaryOperator.identity(), out);
+        startRequests(random, window);
+    }
+
+    void subscribe(SplittableRandom random, UnaryOperator<List<List<Desk>>> ownShare, PrintWriter out) {
         Progress subscribing = new Progress(out, "Subscribing %,d dispatchers", preparation.subscribers());
-        dispatchers.subscribe(random, subscribing);
+        dispatchers.subscribe(random, ownShare, subscribing);
         subscribing.finish();
+    }
+
+    void startRequests(SplittableRandom random, Duration window) {
         writers.start(random);
         dispatchers.startReading(random, window);
     }

@@ -138,13 +138,31 @@ public final class Report {
         return report;
     }
 
+    /** What a branch has seen, in JSON. Its samples are the driver's to judge. */
+    public static String ofBranch(Run run, int reconnects, double worstAfterwardsMs) throws IOException {
+        Report report = new Report(run.copy(), run.findings().examples());
+        report.values.put(VOID, run.meters().lateness().whyVoid().orElse(null));
+        report.values.put("wrong", run.findings().wrongCount());
+        report.values.put("phantoms", run.findings().phantomCount());
+        Freshness freshness = run.meters().freshness();
+        report.addFreshness(freshness, freshness.others().max() > 0);
+        report.figure("losing_freshness_max_ms", worstAfterwardsMs);
+        report.figure("subscriber_reconnects", reconnects);
+        report.addLateness(run.meters());
+        return report.kept();
+    }
+
     static Report read(Path folder) throws IOException {
         Path file = folder.resolve(FILE);
         if (!Files.isRegularFile(file)) {
             throw new BenchException(
                     folder + " has no " + FILE + ", so it is not the record of a driver that has ended");
         }
-        Kept kept = JSON.readValue(file.toFile(), Kept.class);
+        return parse(Files.readString(file));
+    }
+
+    static Report parse(String text) throws IOException {
+        Kept kept = JSON.readValue(text, Kept.class);
         Report report = new Report(kept.copy, kept.wrongAnswers);
         report.values.putAll(kept.values);
         report.figures.addAll(kept.figures);
@@ -152,7 +170,11 @@ public final class Report {
     }
 
     public void write(Path folder) throws IOException {
-        JSON.writeValue(folder.resolve(FILE).toFile(), new Kept(copy, values, figures, wrongAnswers));
+        Files.writeString(folder.resolve(FILE), kept());
+    }
+
+    private String kept() throws IOException {
+        return JSON.writeValueAsString(new Kept(copy, values, figures, wrongAnswers));
     }
 
     Copy copy() {
@@ -169,11 +191,24 @@ public final class Report {
         return this;
     }
 
+    /** The same for a branch, which has only some of the figures. */
+    void addBranch(Report branch) {
+        wrongAnswers.addAll(branch.wrongAnswers);
+        Optional<String> whyVoid = whyVoid().or(branch::whyVoid);
+        values.replaceAll((name, own) -> branch.values.containsKey(name) ? combine(name, own, branch.values.get(name)) : own);
+        values.put(VOID, whyVoid.orElse(null));
+        dropFiguresIfWrong();
+    }
+
     /** Counts the answers that all the drivers' histories have judged together. */
     void addFirmWide(Findings findings) {
         values.remove(TO_MERGE);
         addChecks(findings);
         wrongAnswers.addAll(findings.examples());
+        dropFiguresIfWrong();
+    }
+
+    private void dropFiguresIfWrong() {
         if (!wrongAnswers.isEmpty()) {
             figures.forEach(name -> values.put(name, null));
         }
@@ -288,6 +323,10 @@ public final class Report {
         figure(
                 "commit_send_delay_p99_ms",
                 measured("commit_send_delay", meters.sendDelay().takeTotal()).p99());
+        addLateness(meters);
+    }
+
+    private void addLateness(Meters meters) {
         figure("driver_late_p99_ms", meters.lateness().p99Millis());
         figure("driver_busiest_loop_share", meters.lateness().busiestShare());
     }

@@ -15,6 +15,7 @@ final class Audience {
     private final Run run;
     private final Gateways gateways;
     private final EventLoop loop;
+    private final Timings timings;
     private final ViewFreshness freshness;
     private final List<Subscriber> subscribers = new ArrayList<>();
     private final AtomicInteger started = new AtomicInteger();
@@ -23,10 +24,11 @@ final class Audience {
     private String lastText = "";
     private Frontier lastFrontier = Frontier.EMPTY;
 
-    Audience(Run run, Gateways gateways, EventLoop loop, List<Desk> desks, int firstGateway) {
+    Audience(Run run, Gateways gateways, Timings timings, List<Desk> desks, int firstGateway) {
         this.run = run;
         this.gateways = gateways;
-        this.loop = loop;
+        this.loop = timings.loop();
+        this.timings = timings;
         this.freshness = run.meters().watch(desks.getFirst().view());
         for (int i = 0; i < desks.size(); i++) {
             boolean isSampled = i < SAMPLED && run.history() != null;
@@ -77,6 +79,10 @@ final class Audience {
 
     EventLoop loop() {
         return loop;
+    }
+
+    Timings timings() {
+        return timings;
     }
 
     ViewFreshness freshness() {

@@ -19,7 +19,7 @@ import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
 /** What one dispatcher looks at: a view, or its rows with one value, such as one depot's. */
-record Desk(String view, @Nullable Filter filter) {
+public record Desk(String view, @Nullable Filter filter) {
     /** Desks for one view, with values drawn from those that it holds. A view that holds none is watched whole. */
     static List<Desk> draw(Statement sql, Workload workload, String view, int count, SplittableRandom random)
             throws SQLException {

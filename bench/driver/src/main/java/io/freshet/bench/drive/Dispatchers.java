@@ -1,5 +1,6 @@
 package io.freshet.bench.drive;
 
+import java.util.function.UnaryOperator;
 import io.freshet.bench.data.Firm;
 import io.freshet.bench.data.Workload;
 import io.freshet.bench.measure.Meters;
@@ -32,10 +33,6 @@ import org.postgresql.PGConnection;
 /** Everyone who watches the views: subscribers with a connection each, and their SELECTs. */
 public final class Dispatchers implements AutoCloseable {
     private static final int SUBSCRIBERS_PER_LOOP = 2000;
-    /** More logins at once than this could overflow a listener's queue. */
-    private static final int MAX_STARTING = 400;
-
-    private static final Duration START_LIMIT = Duration.ofMinutes(2);
     private static final Duration RESTART_LIMIT = Duration.ofMinutes(10);
     private static final int SAMPLED_READS = 300;
     private static final int POPULAR_ONE_IN = 4;
@@ -48,9 +45,8 @@ public final class Dispatchers implements AutoCloseable {
     private final Workload workload;
     private final List<String> views;
     private final int count;
-    private final Loops subscriberLoops;
     private final Loops readerLoop;
-    private final List<Audience> audiences = new ArrayList<>();
+    private final Audiences audiences;
     private final List<Desk> desks = new ArrayList<>();
 
     /** There must be at least as many dispatchers as views. */
@@ -61,15 +57,12 @@ public final class Dispatchers implements AutoCloseable {
         this.views = new ArrayList<>(
                 run.copy().views(workload).stream().map(Workload.View::name).toList());
         this.count = count;
-        this.subscriberLoops = LoopWatch.watched(
-                "subscriber",
-                Math.ceilDiv(count, SUBSCRIBERS_PER_LOOP),
-                run.meters().lateness());
+        this.audiences = new Audiences(run, gateways, Math.ceilDiv(count, SUBSCRIBERS_PER_LOOP), () -> Long.MAX_VALUE);
         this.readerLoop = LoopWatch.watched("reader", 1, run.meters().lateness());
     }
 
-    /** Returns when every subscriber has its first frontier. */
-    public void subscribe(SplittableRandom random, Progress progress) {
+    /** Returns when every subscriber of its own share has its first frontier. It reads for all of them. */
+    public void subscribe(SplittableRandom random, UnaryOperator<List<List<Desk>>> ownShare, Progress progress) {
         int popular = run.copy().ofOneFirm() ? Math.min(count / POPULAR_ONE_IN, count - views.size()) : 0;
         List<List<Desk>> byView = new ArrayList<>(drawDesks(views, count - popular, random));
         if (popular > 0) {
@@ -77,32 +70,17 @@ public final class Dispatchers implements AutoCloseable {
                     .gather(Gatherers.windowFixed(POPULAR_AUDIENCE))
                     .forEach(byView::add);
         }
-        subscribe(byView, random, progress);
+        byView.forEach(desks::addAll);
+        audiences.subscribe(ownShare.apply(byView), random, progress);
     }
 
     /** Gives some more views as many subscribers each as the workload's own have. */
     public void subscribeAlso(List<String> more, SplittableRandom random, Progress progress) {
         int each = desks.size() / views.size();
         views.addAll(more);
-        subscribe(drawDesks(more, each * more.size(), random), random, progress);
-    }
-
-    private void subscribe(List<List<Desk>> byView, SplittableRandom random, Progress progress) {
-        List<EventLoop> loops = subscriberLoops.all();
-        for (List<Desk> ofView : byView) {
-            awaitStarted(desks.size() - MAX_STARTING, progress);
-            EventLoop loop = loops.get(random.nextInt(loops.size()));
-            Audience audience = new Audience(
-                    run,
-                    gateways,
-                    loop,
-                    ofView,
-                    random.nextInt(gateways.shared().size()));
-            audiences.add(audience);
-            desks.addAll(ofView);
-            audience.connect();
-        }
-        awaitStarted(desks.size(), progress);
+        List<List<Desk>> byView = drawDesks(more, each * more.size(), random);
+        byView.forEach(desks::addAll);
+        audiences.subscribe(byView, random, progress);
     }
 
     /** Starts the SELECTs. Some of those in a window of this length are kept for the oracle. */
@@ -115,10 +93,7 @@ public final class Dispatchers implements AutoCloseable {
 
     /** Keeps the sum of one subscriber of each view for the oracle, at a random time within a period from now. */
     public void sampleSubscribers(SplittableRandom random, Duration period) {
-        for (Audience audience : audiences) {
-            int turn = random.nextInt(Integer.MAX_VALUE);
-            Loops.later(audience.loop(), random.nextLong(period.toNanos() + 1), () -> audience.takeSample(turn));
-        }
+        audiences.sample(random, period);
     }
 
     /** Reads one view in so many whole, and each that must be empty, and keeps the rows for the oracle. */
@@ -151,10 +126,7 @@ public final class Dispatchers implements AutoCloseable {
 
     /** Drops every subscriber's connection, and returns when each has resumed and holds every commit made till now. */
     public void reconnectAll() {
-        Frontier heads = run.meters().heads();
-        AtomicInteger away = new AtomicInteger(count);
-        audiences.forEach(audience -> audience.reconnect(heads, away::decrementAndGet));
-        run.supervisor().await(() -> away.get() == 0, START_LIMIT, () -> away + " subscribers are not back");
+        audiences.reconnectAll();
     }
 
     /** Returns when every view has shown a commit that each of its sources took from now on. Till then all are stalled. */
@@ -182,13 +154,13 @@ public final class Dispatchers implements AutoCloseable {
 
     /** How often a subscriber had to connect again. */
     public int reconnects() {
-        return audiences.stream().mapToInt(Audience::reconnectCount).sum();
+        return audiences.reconnects();
     }
 
     @Override
     public void close() {
         readerLoop.close();
-        subscriberLoops.close();
+        audiences.close();
     }
 
     private List<List<Desk>> drawDesks(List<String> views, int count, SplittableRandom random) {
@@ -201,20 +173,5 @@ public final class Dispatchers implements AutoCloseable {
                 return Desk.draw(sql, workload, view, share, randoms.get(index));
             }
         });
-    }
-
-    private void awaitStarted(int least, Progress progress) {
-        run.supervisor()
-                .await(
-                        () -> {
-                            progress.set(started());
-                            return started() >= least;
-                        },
-                        START_LIMIT,
-                        () -> (desks.size() - started()) + " subscribers have had no frontier");
-    }
-
-    private int started() {
-        return audiences.stream().mapToInt(Audience::startedCount).sum();
     }
 }

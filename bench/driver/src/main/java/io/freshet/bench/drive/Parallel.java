@@ -1,5 +1,7 @@
 package io.freshet.bench.drive;
 
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutorCompletionService;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -22,10 +24,15 @@ public final class Parallel {
         ExecutorService pool = Executors.newFixedThreadPool(
                 threads, Thread.ofPlatform().daemon().factory());
         try {
+            CompletionService<R> ending = new ExecutorCompletionService<>(pool);
             List<Future<R>> futures = new ArrayList<>();
             for (T item : items) {
                 int index = futures.size();
-                futures.add(pool.submit(() -> task.run(index, item)));
+                futures.add(ending.submit(() -> task.run(index, item)));
+            }
+            // One that is still running may be waiting for one that has failed.
+            for (int ended = 0; ended < futures.size(); ended++) {
+                ending.take().get();
             }
             List<R> results = new ArrayList<>();
             for (Future<R> future : futures) {

@@ -225,15 +225,17 @@ final class Subscriber implements PgConnection.Listener {
 
     private void time(Frontier previous, Frontier next, long now) {
         if (leftFailedGateway) {
-            run.meters().resumed(previous, next, now);
             leftFailedGateway = false;
-            if (isProbe) {
-                audience.freshness().probeStartedAt(next);
-            }
+            audience.timings().arrived(now, () -> {
+                run.meters().resumed(previous, next, now);
+                if (isProbe) {
+                    audience.freshness().probeStartedAt(next);
+                }
+            });
         } else if (isProbe) {
-            audience.freshness().probeReceived(next, now);
+            audience.timings().arrived(now, () -> audience.freshness().probeReceived(next, now));
         } else if (hasRows && audience.knowsEveryFrontier()) {
-            audience.freshness().rowsReceived(previous, next, now);
+            audience.timings().arrived(now, () -> audience.freshness().rowsReceived(previous, next, now));
         }
     }
 }

@@ -28,15 +28,26 @@ public record Tick(
     }
 
     public String line() {
-        String figures = String.format(
+        return withStalls(String.format(
                 Locale.ROOT,
-                "%,7d commits/s | freshness p50 %4.0f  p99 %4.0f  worst %5.0f ms | p99 commit %5.1f  read %5.1f ms",
+                "%,7d commits/s | %s | p99 commit %5.1f  read %5.1f ms",
                 commitsPerS,
-                freshnessP50Ms,
-                freshnessP99Ms,
-                worstMs(),
+                freshness(),
                 commitP99Ms,
-                readP99Ms);
+                readP99Ms));
+    }
+
+    /** For a process that makes no requests. */
+    public String freshnessLine() {
+        return withStalls(freshness());
+    }
+
+    private String freshness() {
+        return String.format(
+                Locale.ROOT, "freshness p50 %4.0f  p99 %4.0f  worst %5.0f ms", freshnessP50Ms, freshnessP99Ms, worstMs());
+    }
+
+    private String withStalls(String figures) {
         return viewsStalled == 0
                 ? figures
                 : (figures + " | " + viewsStalled + " views behind " + reason).stripTrailing();

@@ -1,5 +1,6 @@
 package io.freshet.bench.verify;
 
+import java.nio.file.Files;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.freshet.core.Frontier;
 import java.io.IOException;
@@ -26,8 +27,11 @@ public final class KeptSamples {
     private KeptSamples() {}
 
     public static void write(History history, List<Sample> samples) throws IOException {
-        JSON.writeValue(
-                fileOf(history).toFile(),
+        Files.writeString(fileOf(history), text(samples));
+    }
+
+    public static String text(List<Sample> samples) throws IOException {
+        return JSON.writeValueAsString(
                 samples.stream()
                         .map(sample -> new Kept(
                                 sample.origin(),
@@ -39,7 +43,12 @@ public final class KeptSamples {
     }
 
     public static List<Sample> read(History history) throws IOException {
-        return Arrays.stream(JSON.readValue(fileOf(history).toFile(), Kept[].class))
+        return parse(Files.readString(fileOf(history)), history);
+    }
+
+    /** The files of any whole views are in this history's folder. */
+    public static List<Sample> parse(String text, History history) throws IOException {
+        return Arrays.stream(JSON.readValue(text, Kept[].class))
                 .map(kept -> new Sample(
                         kept.origin,
                         kept.view,

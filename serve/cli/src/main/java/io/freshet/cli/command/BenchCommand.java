@@ -2,6 +2,7 @@ package io.freshet.cli.command;
 
 import static io.freshet.cli.CommandException.require;
 
+import io.freshet.bench.branch.Branches;
 import io.freshet.bench.Bench;
 import io.freshet.bench.Merge;
 import io.freshet.bench.Report;
@@ -40,6 +41,8 @@ import picocli.CommandLine.Option;
             "The default is the steady scenario at full size, which takes about 32 cores and 64 GB."
         })
 final class BenchCommand extends LumenCommand {
+    private static final int MOST_BRANCHES = 100;
+
     @Option(names = "--scenario", paramLabel = "S", description = "One of ${COMPLETION-CANDIDATES}.")
     private @Nullable Scenario named;
 
@@ -97,6 +100,15 @@ final class BenchCommand extends LumenCommand {
             paramLabel = "FOLDER",
             description = "With --copy: leave this driver's record in a new folder, for freshet bench-merge.")
     private @Nullable Path recordIn;
+
+    @Option(
+            names = "--branches",
+            paramLabel = "N",
+            description = "With --on: share the subscribers with N runs of freshet bench-branch on other machines.")
+    private int branches;
+
+    @Option(names = "--branch-port", paramLabel = "P", description = "Where they connect. The default is ${DEFAULT-VALUE}.")
+    private int branchPort = BranchCommand.USUAL_PORT;
 
     @Option(
             names = "--subscribers",
@@ -208,6 +220,11 @@ final class BenchCommand extends LumenCommand {
         require(
                 !oneFirm || (copies > 1 && heavyViews == 0),
                 "--one-firm needs --copies 2 or more, and no --heavy-views");
+        require(branches >= 0 && branches <= MOST_BRANCHES, "--branches must be from 0 to " + MOST_BRANCHES);
+        require(
+                branches == 0
+                        || (on != null && (copies == 1 || onlyCopy != null) && scenario == Scenario.STEADY && !postgres.isUsed()),
+                "--branches needs --on, one driver, the steady scenario and built-in sources");
         require(recordIn == null || onlyCopy != null, "--record needs --copy");
         require(
                 recordIn == null || !Files.exists(recordIn),
@@ -244,6 +261,7 @@ final class BenchCommand extends LumenCommand {
                         readThrough,
                         losing,
                         Duration.ofSeconds(losingFor),
+                        new Branches.Plan(branches, branchPort),
                         heavyViews,
                         sinkPlan,
                         big.plan(scenario, load.scale()),

@@ -55,6 +55,7 @@ public final class RootCommand {
             GoOnCommand.class,
             AcceptLossCommand.class,
             BenchCommand.class,
+            BranchCommand.class,
             MergeCommand.class,
             StubCommand.class,
             RoutesCommand.class,
