@@ -1,5 +1,6 @@
 package io.freshet.runtime.config;
 
+import io.freshet.core.codec.Since;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.freshet.core.Check;
 import io.freshet.core.Hashing;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param from the shards that views are moving from; the same as {@code to} once the map is settled
  * @param sinceMoment while copying, runs that start after this moment publish to both homes of a view
  * @param parts the views over one set of sources are on one shard in this many, and on at least two; null for on all
+ * @param mostGathered views over more sources than this are on all shards, whatever {@code parts} says; null for no such views
  */
 public record ShardMap(
         long version,
@@ -28,7 +30,8 @@ public record ShardMap(
         List<Integer> from,
         List<Integer> to,
         long sinceMoment,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer parts) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer parts,
+        @Since(7) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer mostGathered) {
     private static final int SOURCES_A_PART = 3;
 
     /** All that decides where a view is kept. */
@@ -55,10 +58,13 @@ public record ShardMap(
     static ShardMap founding(List<NodeSpec> nodes) {
         List<Integer> shards =
                 shardsOf(nodes.stream().filter(node -> node.joined() == 0).toList());
-        return new ShardMap(0, Phase.SETTLED, shards, shards, 0, null);
+        return new ShardMap(0, Phase.SETTLED, shards, shards, 0, null, null);
     }
 
-    /** The map for a new cluster whose sources are so many that views should keep together by them, or else null. */
+    /**
+     * The map for a new cluster whose sources are so many that views should keep together by them, or else null. Views over
+     * unions of many sources have few sets of them, and would leave most shards idle.
+     */
     static @Nullable ShardMap gathering(List<NodeSpec> nodes) {
         int parts = (int) nodes.stream()
                         .map(NodeSpec::source)
@@ -66,7 +72,12 @@ public record ShardMap(
                         .distinct()
                         .count()
                 / SOURCES_A_PART;
-        return parts < 2 ? null : new ShardMap(0, Phase.SETTLED, shardsOf(nodes), shardsOf(nodes), 0, parts);
+        return parts < 2 ? null : new ShardMap(0, Phase.SETTLED, shardsOf(nodes), shardsOf(nodes), 0, parts, SOURCES_A_PART);
+    }
+
+    /** This map for a cluster that has yet to start, and will then speak this version. */
+    ShardMap foundedAt(int spoken) {
+        return spoken >= 7 ? this : new ShardMap(version, phase, from, to, sinceMoment, parts, null);
     }
 
     /** The shards that these nodes make up, in order. */
@@ -83,15 +94,15 @@ public record ShardMap(
     public ShardMap copyingTo(List<Integer> shards, long lastMoment) {
         Check.that(phase != Phase.HANDING_OVER, "a handover can't be called off");
         return new ShardMap(
-                version + 1, shards.equals(from) ? Phase.SETTLED : Phase.COPYING, from, shards, lastMoment, parts);
+                version + 1, shards.equals(from) ? Phase.SETTLED : Phase.COPYING, from, shards, lastMoment, parts, mostGathered);
     }
 
     public ShardMap handingOver() {
-        return new ShardMap(version + 1, Phase.HANDING_OVER, from, to, sinceMoment, parts);
+        return new ShardMap(version + 1, Phase.HANDING_OVER, from, to, sinceMoment, parts, mostGathered);
     }
 
     public ShardMap settled() {
-        return new ShardMap(version + 1, Phase.SETTLED, to, to, sinceMoment, parts);
+        return new ShardMap(version + 1, Phase.SETTLED, to, to, sinceMoment, parts, mostGathered);
     }
 
     /** The shard that readers ask for the view. */
@@ -126,7 +137,7 @@ public record ShardMap(
     }
 
     private List<Integer> shardsFor(List<String> sources, List<Integer> all) {
-        if (parts == null) {
+        if (parts == null || (mostGathered != null && sources.size() > mostGathered)) {
             return all;
         }
         long lot = sources.hashCode();

@@ -97,7 +97,7 @@ public final class Branch {
         }
     }
 
-    private static Socket connect(String host, int port) throws IOException {
+    static Socket connect(String host, int port) throws IOException {
         long deadline = Clock.now() + Branches.JOIN_LIMIT.toNanos();
         while (true) {
             try {

@@ -2,6 +2,8 @@ package io.freshet.bench.branch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.freshet.bench.drive.BenchException;
 import java.io.BufferedOutputStream;
@@ -17,7 +19,10 @@ import javax.crypto.spec.SecretKeySpec;
 
 /** The connection between a driver and a branch. One thread may receive, and any may send. */
 final class Line implements AutoCloseable {
-    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final ObjectMapper JSON = JsonMapper.builder()
+            .registerSubtypes(Note.class.getPermittedSubclasses())
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .build();
     private static final String MAC = "HmacSHA256";
     private static final int MOST_GREETING_BYTES = 1000;
     private static final Duration GREETING_LIMIT = Duration.ofSeconds(10);

@@ -223,8 +223,8 @@ final class BenchCommand extends LumenCommand {
         require(branches >= 0 && branches <= MOST_BRANCHES, "--branches must be from 0 to " + MOST_BRANCHES);
         require(
                 branches == 0
-                        || (on != null && (copies == 1 || onlyCopy != null) && scenario == Scenario.STEADY && !postgres.isUsed()),
-                "--branches needs --on, one driver, the steady scenario and built-in sources");
+                        || (on != null && (copies == 1 || onlyCopy != null) && (scenario == Scenario.STEADY || scenario == Scenario.TWO_VOTERS) && !postgres.isUsed()),
+                "--branches needs --on, one driver, the scenario steady or two-voters, and built-in sources");
         require(recordIn == null || onlyCopy != null, "--record needs --copy");
         require(
                 recordIn == null || !Files.exists(recordIn),

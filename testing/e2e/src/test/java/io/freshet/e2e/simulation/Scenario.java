@@ -149,7 +149,7 @@ final class Scenario {
         return wide.with(new Membership(
                 0,
                 wide.nodes(),
-                new ShardMap(0, ShardMap.Phase.SETTLED, shards, shards, 0, 2),
+                new ShardMap(0, ShardMap.Phase.SETTLED, shards, shards, 0, 2, null),
                 null,
                 null,
                 null,
