@@ -1,6 +1,5 @@
 package io.freshet.bench;
 
-import io.freshet.bench.data.Firm;
 import java.util.function.UnaryOperator;
 import io.freshet.bench.drive.Desk;
 import io.freshet.bench.data.Dataset;
@@ -71,8 +70,9 @@ public record Lumen(Run run, Commits traffic, Writers writers, Dispatchers dispa
             others.meetAt("united");
         }
         List<Workload.View> views = load.copy().views(load.workload());
-        // Views that come in several transactions are filled apart, each time from all the firm's rows, and again as they are merged.
-        List<Workload.View> own = !load.copy().ofOneFirm() ? views : isFirst ? Firm.allViews(load.copy().all()) : List.of();
+        List<Workload.View> own = views.stream()
+                .filter(view -> isFirst || !load.copy().shares(view.name()))
+                .toList();
         profile.begin("The fill", "Filling");
         Progress filling = new Progress(out, "Creating and filling %,d views", own.size());
         setup.fillViews(own, loaded, filling);

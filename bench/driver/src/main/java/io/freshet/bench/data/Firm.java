@@ -39,11 +39,6 @@ public final class Firm {
                 .toList();
     }
 
-    /** Each after those that it reads. */
-    public static List<Workload.View> allViews(List<Copy> copies) {
-        return copies.stream().flatMap(copy -> views(copy).stream()).distinct().toList();
-    }
-
     /** The views of a copy's regions and carriers, and the firm-wide ones, which are the same for every copy. */
     static List<Workload.View> views(Copy copy) {
         List<Workload.View> plain = Workload.LUMEN.views();
