@@ -63,6 +63,20 @@ class FiveVotersTest {
     }
 
     @Test
+    void theLeaderOfThreeGoesOnToLeadFive() {
+        forSeeds(20, seed -> {
+            SimulatedGroup group = new SimulatedGroup(seed);
+            group.commit(20);
+            SimNode leader = group.leader();
+            group.grow();
+            group.sim.runFor(ofSeconds(3));
+            group.commit(5);
+            assertThat(group.member("controller-5").status().ready()).isTrue();
+            assertThat(group.leader()).isEqualTo(leader);
+        });
+    }
+
+    @Test
     void oneOfTwoThatWereLostComesBackEmptyAndTheGroupOutlastsAnotherLoss() {
         forSeeds(10, seed -> {
             SimulatedGroup group = five(seed);

@@ -37,17 +37,18 @@ final class Dispatcher {
     private final SavedRuns saved;
     private final Supplier<ClusterConfig> config;
     private final Set<Session> sessions = new LinkedHashSet<>();
-    /** The definitions that one round of orders needs, by the views of a run. */
-    private final Map<List<Long>, PackedViews> packed = new HashMap<>();
+    private final Packer packer;
 
     Dispatcher(
             Workers workers,
             Succession succession,
             Preparations preparations,
             SavedRuns saved,
+            Packer packer,
             Supplier<ClusterConfig> config) {
         this.preparations = preparations;
         this.saved = saved;
+        this.packer = packer;
         this.succession = succession;
         this.config = config;
         this.workers = workers;
@@ -92,7 +93,7 @@ final class Dispatcher {
                         catalog);
             }
         }
-        packed.clear();
+        packer.endRound();
     }
 
     private void assign(
@@ -103,13 +104,6 @@ final class Dispatcher {
             // Only range 0 publishes, so the others have no rank.
             standing = new Work.Standing(run.id(), 0, dropped, cover, standing.part());
         }
-    }
-
-    private PackedViews definitions(Run run, Catalog catalog) {
-        return packed.computeIfAbsent(
-                run.views(),
-                ids -> PackedViews.of(catalog.withDependencies(
-                        ids.stream().flatMap(id -> catalog.view(id).stream()).toList())));
     }
 
     private static Work.@Nullable Cover cover(Group group, Group.Member member) {
@@ -167,15 +161,20 @@ final class Dispatcher {
         }
 
         void order(int atWork, List<Duty> duties, List<SavedRange.Id> useless, Catalog catalog) {
-            List<Work.Standing> standings = duties.stream().map(Duty::standing).toList();
-            if (standings.equals(ordered) && useless.equals(discarded) && atWork == toldAtWork) {
-                return;
-            }
+            List<Work.Standing> standings = new ArrayList<>();
             List<Work.Build> builds = new ArrayList<>();
             for (Duty duty : duties) {
-                if (!built.contains(duty.run().id())) {
-                    builds.add(new Work.Build(duty.run(), definitions(duty.run(), catalog)));
+                if (built.contains(duty.run().id())) {
+                    standings.add(duty.standing());
+                } else {
+                    packer.of(duty.run().views(), catalog).ifPresent(definitions -> {
+                        builds.add(new Work.Build(duty.run(), definitions));
+                        standings.add(duty.standing());
+                    });
                 }
+            }
+            if (standings.equals(ordered) && useless.equals(discarded) && atWork == toldAtWork) {
+                return;
             }
             built.clear();
             standings.forEach(standing -> built.add(standing.run()));

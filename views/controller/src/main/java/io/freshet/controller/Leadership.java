@@ -102,6 +102,7 @@ final class Leadership {
     private long declaredVersion = -1;
     private boolean isUnsettled = true;
     private boolean placing;
+    private boolean isClosed;
     private boolean isConverting;
 
     Leadership(
@@ -143,7 +144,7 @@ final class Leadership {
         preparations = new Preparations(
                 env, workers, state.moments(), probes::get, state.placement().runs());
         probes.forEach(this::watchBigTransactions);
-        dispatcher = new Dispatcher(workers, succession, preparations, planner.saved(), env::config);
+        dispatcher = new Dispatcher(workers, succession, preparations, planner.saved(), new Packer(env, this::dispatch), env::config);
         stores = new StoreAdmin(env, this::confirmLastSeq, new ShardsPast(state));
         histories = new HistoryWatch(env, state, probes, stores, this::proposeThen);
         admissions = new Admissions(
@@ -213,10 +214,7 @@ final class Leadership {
             case Effect.Placed _ -> {
                 placing = false;
                 preparations.placed(state.placement().runs());
-                dispatcher.dispatch(
-                        planner.toBuild(groups()),
-                        state.catalog(),
-                        state.moments().lastSeq());
+                dispatch();
             }
             case Effect.MembershipSet _ -> {
                 watchers.membershipChanged();
@@ -287,6 +285,7 @@ final class Leadership {
     }
 
     void close() {
+        isClosed = true;
         ticker.cancel();
         finder.close();
         sizes.close();
@@ -474,6 +473,12 @@ final class Leadership {
                             run.workerNames(),
                             run.resumes() != null ? ", from a checkpoint" : run.origin() != null ? ", as a copy" : ""));
             place(change);
+        }
+    }
+
+    private void dispatch() {
+        if (!isClosed) {
+            dispatcher.dispatch(planner.toBuild(groups()), state.catalog(), state.moments().lastSeq());
         }
     }
 

@@ -245,7 +245,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
         engine.start();
     }
 
-    /** An engine has one set of members, so the group elects its leader anew. */
+    /** An engine has one set of members, so the group elects anew. The leader goes first, since another would meet the load with cold code. */
     private void growIfDue() {
         if (!admission.shouldGrow()) {
             return;
@@ -253,9 +253,13 @@ public final class Member<R> implements ReplicatedGroup<R> {
         roster.grow(folder.origin());
         LOG.info("The group now has {} voters", roster.voters().size());
         if (engine != null) {
+            boolean wasLed = !engine.isLeader() && engine.leader() != null;
             engine.stop();
             endLeadership();
             run();
+            if (wasLed) {
+                Check.notNull(engine, "the new engine").standLast();
+            }
         }
         peers.greet();
     }

@@ -118,6 +118,11 @@ public final class RaftEngine {
         Check.that(!node.start().isCompletedExceptionally(), "MicroRaft did not start");
     }
 
+    /** Leaves the first tries at the next election to another member. */
+    public void standLast() {
+        modestUntil = clock.millis() + RaftClock.toMillis(NEW_LEADER_GRACE);
+    }
+
     /** Ends the run. Messages that wait for a sync are still sent. */
     public void stop() {
         executor.stop();
@@ -176,7 +181,7 @@ public final class RaftEngine {
     /** Gives up the lead, and has a follower that lacks no entry stand at once. */
     public void handOverTo(String heir) {
         host.send(heir, new RaftMessage.TakeOver(state.term()));
-        modestUntil = clock.millis() + RaftClock.toMillis(NEW_LEADER_GRACE);
+        standLast();
         // Ending a leadership is long work for a slow node, and the message must leave first.
         int term = state.term();
         env.afterNextPoll(() -> {

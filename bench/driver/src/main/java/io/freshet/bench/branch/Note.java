@@ -15,6 +15,8 @@ sealed interface Note {
     record Proof(String digest) implements Note {}
 
     /**
+     * The branch's part in the run.
+     *
      * @param gateways their addresses
      * @param audiences the desks of each
      */
@@ -34,7 +36,7 @@ sealed interface Note {
 
     record Pong(long sent, long heard) implements Note {}
 
-    /** @param commits for each source, positions and their times in turn. With the earlier notes', these are all until {@code asOf}. */
+    /** For each source, positions and their times in turn. With the earlier notes', these are all until {@code asOf}. */
     record Acknowledged(long asOf, Map<String, long[]> commits) implements Note {}
 
     record Opened(long lengthNanos) implements Note {}

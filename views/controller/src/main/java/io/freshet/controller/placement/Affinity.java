@@ -2,6 +2,7 @@ package io.freshet.controller.placement;
 
 import io.freshet.catalog.Catalog;
 import io.freshet.catalog.ViewDef;
+import io.freshet.catalog.ViewDef;
 import io.freshet.plan.Plan;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -94,12 +95,17 @@ final class Affinity {
     }
 
     private Set<Long> tablesOf(long view, Catalog catalog) {
-        return tables.computeIfAbsent(
-                view,
-                _ -> catalog.withDependencies(catalog.view(view).stream().toList()).stream()
-                        .flatMap(each -> each.plan().find(Plan.TableScan.class).stream())
-                        .map(scan -> scan.table().id())
-                        .collect(Collectors.toCollection(TreeSet::new)));
+        Set<Long> known = tables.get(view);
+        if (known != null) {
+            return known;
+        }
+        Set<Long> read = new TreeSet<>();
+        catalog.view(view).map(ViewDef::plan).ifPresent(plan -> {
+            plan.find(Plan.TableScan.class).forEach(scan -> read.add(scan.table().id()));
+            plan.find(Plan.ViewScan.class).forEach(scan -> read.addAll(tablesOf(scan.viewId(), catalog)));
+        });
+        tables.put(view, read);
+        return read;
     }
 
     /** Sets of tables, each known by one of its members. */
