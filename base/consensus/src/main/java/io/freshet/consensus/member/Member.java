@@ -75,6 +75,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
     private final BusySignal busySignal;
     private Phase phase = Phase.OPENING;
     private @Nullable RaftEngine engine;
+    private @Nullable String leaderOfFounders;
     private @Nullable Leadership<R> leadership;
     private long lastLedTerm;
 
@@ -253,11 +254,11 @@ public final class Member<R> implements ReplicatedGroup<R> {
         roster.grow(folder.origin());
         LOG.info("The group now has {} voters", roster.voters().size());
         if (engine != null) {
-            boolean wasLed = !engine.isLeader() && engine.leader() != null;
+            leaderOfFounders = engine.isLeader() ? null : engine.leader();
             engine.stop();
             endLeadership();
             run();
-            if (wasLed) {
+            if (leaderOfFounders != null) {
                 Check.notNull(engine, "the new engine").standLast();
             }
         }
@@ -352,9 +353,14 @@ public final class Member<R> implements ReplicatedGroup<R> {
         @Override
         public void onMessage(String member, PeerMessage message) {
             boolean isHeard = admission.screen(member, message);
-            if (message instanceof PeerMessage.Hello && phase != Phase.OPENING) {
+            if (message instanceof PeerMessage.Hello hello && phase != Phase.OPENING) {
                 admission.review();
                 growIfDue();
+                if (engine != null && hello.grown() != null && member.equals(leaderOfFounders)) {
+                    // It may be the last to grow, and can stand only from now on.
+                    leaderOfFounders = null;
+                    engine.standLast();
+                }
             }
             if (!isHeard || !hasRecovered()) {
                 return;

@@ -101,7 +101,7 @@ public final class Setup {
 
     /** Creates the views in one transaction, and returns when all hold the load and have their standbys. */
     public void fillViews(List<Workload.View> views, Frontier loaded, Progress progress) throws SQLException {
-        try (Connection connection = gateways.pick(0).connect();
+        try (Connection connection = gateways.pick(copy.number() - 1).connect();
                 Statement sql = connection.createStatement()) {
             connection.setAutoCommit(false);
             for (Workload.View view : views) {

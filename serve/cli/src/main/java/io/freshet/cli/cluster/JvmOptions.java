@@ -55,7 +55,7 @@ final class JvmOptions {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
         options.addAll(
-                isQuietController(node.role(), config) ? QUIET_COLLECTOR : collector(node.role(), heapMb, machine));
+                isQuietController(node.role(), config) ? QUIET_COLLECTOR : collector(node.role(), heapMb, machine, whole.cores()));
         options.addAll(compiler(node.role(), config, machine));
         long ownCores = node.role() == Role.WORKER ? config.get(ClusterSetting.WORKER_CORES) : 0;
         if (ownCores > 0) {
@@ -107,7 +107,8 @@ final class JvmOptions {
                         "-XX:ArchiveRelocationMode=0");
     }
 
-    private static List<String> collector(Role role, long heapMb, Machine machine) {
+    /** A pause lasts until its last thread has had a core, so it gets no more threads than the machine really has {@code cores}. */
+    private static List<String> collector(Role role, long heapMb, Machine machine, int cores) {
         boolean isSmall = heapMb < SMALL_HEAP_MB;
         // The serial collector is the cheapest. But it stops a node for up to a second once a few hundred megabytes
         // are live, and lets a small heap under load take twice its plan.
@@ -134,7 +135,7 @@ final class JvmOptions {
                 // With these two, the node's MarkingPace decides when the old generation is collected.
                 "-XX:-G1UseAdaptiveIHOP",
                 "-XX:InitiatingHeapOccupancyPercent=100",
-                "-XX:ParallelGCThreads=" + Math.min(isSmall ? 2 : 4, machine.cores()),
+                "-XX:ParallelGCThreads=" + Math.min(isSmall ? 2 : 4, cores),
                 "-XX:ConcGCThreads=1",
                 isSmall ? "-XX:-UseTransparentHugePages" : "-XX:+UseTransparentHugePages"));
         if (role != Role.WORKER) {
@@ -148,7 +149,7 @@ final class JvmOptions {
             options.addAll(List.of("-XX:MinHeapFreeRatio=18", "-XX:MaxHeapFreeRatio=20", "-XX:G1ReservePercent=2"));
         }
         if (role == Role.CAPTURE && machine.hasSpareCores()) {
-            options.add("-XX:ParallelGCThreads=8"); // All of a first copy's rows outlast a collection.
+            options.add("-XX:ParallelGCThreads=" + Math.min(8, cores)); // All of a first copy's rows outlast a collection.
         }
         if (role == Role.GATEWAY && machine.hasSpareCores()) {
             // Each connection's objects are written again and again. It is cheaper to scan them once for each
@@ -157,7 +158,7 @@ final class JvmOptions {
                     "-XX:-G1UseConcRefinement",
                     "-Xms" + youngMb * 9 / 4 + "m", // With less, what is live crowds the young generation out.
                     "-XX:NewSize=" + youngMb + "m",
-                    "-XX:ParallelGCThreads=8"));
+                    "-XX:ParallelGCThreads=" + Math.min(8, cores)));
         }
         return options;
     }

@@ -56,6 +56,15 @@ class LayoutTest {
     }
 
     @Test
+    void aGatewayWithAMachineToItselfCollectsOnNoMoreThreadsThanCores() {
+        ClusterConfig config = ClusterConfig.of(List.of(NodeSpec.gateway(1, "a", 1, 2, 3), NodeSpec.worker(1, "b", 1)));
+
+        assertThat(JvmOptions.of(config.node("gateway-1"), config, new Machine(4, 16_000)))
+                .filteredOn(option -> option.contains("ParallelGCThreads"))
+                .containsOnly("-XX:ParallelGCThreads=4");
+    }
+
+    @Test
     void theOperatorsJvmOptionsComeLast() {
         ClusterConfig config = ClusterConfig.of(
                         Layout.suiting(BIG, null, null, null).nodes())
