@@ -75,7 +75,10 @@ public final class Member<R> implements ReplicatedGroup<R> {
     private final BusySignal busySignal;
     private Phase phase = Phase.OPENING;
     private @Nullable RaftEngine engine;
-    private @Nullable String leaderOfFounders;
+
+    /** The term that it led when the group grew. */
+    private @Nullable Integer ledUntilGrowthIn;
+
     private @Nullable Leadership<R> leadership;
     private long lastLedTerm;
 
@@ -246,7 +249,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
         engine.start();
     }
 
-    /** An engine has one set of members, so the group elects anew. The leader goes first, since another would meet the load with cold code. */
+    /** An engine has one set of members, so the group elects its leader anew. */
     private void growIfDue() {
         if (!admission.shouldGrow()) {
             return;
@@ -254,15 +257,20 @@ public final class Member<R> implements ReplicatedGroup<R> {
         roster.grow(folder.origin());
         LOG.info("The group now has {} voters", roster.voters().size());
         if (engine != null) {
-            leaderOfFounders = engine.isLeader() ? null : engine.leader();
+            ledUntilGrowthIn = engine.isLeader() ? ledger.term() : null;
             engine.stop();
             endLeadership();
             run();
-            if (leaderOfFounders != null) {
-                Check.notNull(engine, "the new engine").standLast();
-            }
+            standFirstIfDue();
         }
         peers.greet();
+    }
+
+    /** Another leader would meet the load with cold code, and its tables in files. None can be elected until the last founder has grown. */
+    private void standFirstIfDue() {
+        if (engine != null && ledUntilGrowthIn != null && ledUntilGrowthIn == ledger.term()) {
+            engine.standFirst();
+        }
     }
 
     private void endLeadership() {
@@ -353,14 +361,10 @@ public final class Member<R> implements ReplicatedGroup<R> {
         @Override
         public void onMessage(String member, PeerMessage message) {
             boolean isHeard = admission.screen(member, message);
-            if (message instanceof PeerMessage.Hello hello && phase != Phase.OPENING) {
+            if (message instanceof PeerMessage.Hello && phase != Phase.OPENING) {
                 admission.review();
                 growIfDue();
-                if (engine != null && hello.grown() != null && member.equals(leaderOfFounders)) {
-                    // It may be the last to grow, and can stand only from now on.
-                    leaderOfFounders = null;
-                    engine.standLast();
-                }
+                standFirstIfDue();
             }
             if (!isHeard || !hasRecovered()) {
                 return;

@@ -83,6 +83,7 @@ public final class RaftEngine {
     private LogPosition syncing = LogPosition.START;
     private int lastTermWithLeader;
     private long modestUntil;
+    private long firstUntil;
     private long graceUntil;
 
     /** An engine that has not started. */
@@ -118,9 +119,9 @@ public final class RaftEngine {
         Check.that(!node.start().isCompletedExceptionally(), "MicroRaft did not start");
     }
 
-    /** Leaves the first tries at the next election to another member. */
-    public void standLast() {
-        modestUntil = clock.millis() + RaftClock.toMillis(NEW_LEADER_GRACE);
+    /** Backs no other member's trial for a short while, in which this one stands. */
+    public void standFirst() {
+        firstUntil = clock.millis() + RaftClock.toMillis(NEW_LEADER_GRACE);
     }
 
     /** Ends the run. Messages that wait for a sync are still sent. */
@@ -181,7 +182,7 @@ public final class RaftEngine {
     /** Gives up the lead, and has a follower that lacks no entry stand at once. */
     public void handOverTo(String heir) {
         host.send(heir, new RaftMessage.TakeOver(state.term()));
-        standLast();
+        modestUntil = clock.millis() + RaftClock.toMillis(NEW_LEADER_GRACE);
         // Ending a leadership is long work for a slow node, and the message must leave first.
         int term = state.term();
         env.afterNextPoll(() -> {
@@ -198,7 +199,11 @@ public final class RaftEngine {
         switch (message) {
             case RaftMessage.Append append -> node.handle(Models.toLibrary(sender, append));
             case RaftMessage.Accepted accepted -> accepted(member, accepted);
-            case RaftMessage.Canvass canvass -> node.handle(Models.toLibrary(sender, canvass));
+            case RaftMessage.Canvass canvass -> {
+                if (!canvass.trial() || clock.millis() >= firstUntil) {
+                    node.handle(Models.toLibrary(sender, canvass));
+                }
+            }
             case RaftMessage.Vote vote -> counted(sender, vote);
             case RaftMessage.Rejected rejected -> executor.execute(() -> rejected(sender, rejected));
             case RaftMessage.Behind behind -> behind(member, behind);
