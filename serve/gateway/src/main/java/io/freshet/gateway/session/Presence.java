@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A proxy acknowledges those for a client that has gone, and closes only once it has failed to pass one on. So after a gap in
  * them, a commit also gives it the time for that, or to deliver all that it has and the close behind it.
  *
+ * <p>What a client sent while this machine was cut off stays in its own, even once it has closed, and may come ahead of the close. So its
+ * first commit after a cut waits for the answer to a probe too.
+ *
  * <p>Some proxies don't watch a client that awaits an answer, and notice its close only then. So a slow transaction's commit is probed too.
  * The way from the proxy to the client may be long, and can't be seen from here. So those probes begin while the statements still run.
  */
@@ -46,6 +49,11 @@ final class Presence implements CommitGuard {
     /** The connection to the client. */
     interface Line {
         boolean mayHideAClose();
+
+        /** Since the client connected, or was last {@linkplain #noteProven proven} to be there. */
+        boolean mayHaveBeenCutOff();
+
+        void noteProven(long nanos);
 
         /** Whether the client awaits a statement, and a commit may follow with no further word from it. */
         boolean isCommitAhead();
@@ -96,7 +104,7 @@ final class Presence implements CommitGuard {
 
     /** Whether a commit may start with no probe. */
     boolean isEvident() {
-        return !line.mayHideAClose() && untilSlowNanos() > 0;
+        return !line.mayHideAClose() && !line.mayHaveBeenCutOff() && untilSlowNanos() > 0;
     }
 
     private long untilSlowNanos() {
@@ -145,6 +153,7 @@ final class Presence implements CommitGuard {
     /** Completes once a commit may start. It fails only if the job is cancelled. */
     CompletableFuture<Done> confirm(Job job) {
         confirming = true;
+        inDoubt |= line.mayHaveBeenCutOff();
         probeIfDue();
         polledAt = env.nanoTime();
         return Futures.andFinally(
@@ -172,6 +181,7 @@ final class Presence implements CommitGuard {
             probeIfDue();
         } else if (line.hasAcknowledgedAll()) {
             inDoubt = false;
+            line.noteProven(now);
             resumedAt = now;
             long silence = now - probedAt;
             if (silence >= LONGEST_GAP_NANOS) {

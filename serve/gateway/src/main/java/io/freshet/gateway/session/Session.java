@@ -73,7 +73,7 @@ final class Session {
         this.inbox = inbox;
         this.output = output;
         this.settings = settings;
-        this.presence = new Presence(cluster.env(), new ClientLine(inbox, unattended));
+        this.presence = new Presence(cluster.env(), new ClientLine(inbox, unattended, server.pauses()));
         this.transactions = new Transactions(cluster, user, settings, output, presence, this::endTransaction);
         this.caller = new Caller(
                 cluster, user, settings, transactions::current, () -> requestMicros, new OwnObjects(this, activity));

@@ -24,6 +24,7 @@ class PresenceTest {
     private boolean closed;
     private boolean hasBacklog = true;
     private boolean isRunning;
+    private boolean wasCutOff;
     private final long startNanos = env.nanoTime();
     private int commits;
 
@@ -102,6 +103,19 @@ class PresenceTest {
         assertThat(commits).isOne();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void afterACutEvenASmallRequestCommitsOnlyIfItsClientIsStillThere(boolean hasGone) {
+        hasBacklog = false;
+        wasCutOff = true;
+        closed = hasGone;
+        Presence presence = new Presence(env, new Distant(Duration.ofMillis(2)));
+        commit(presence);
+        sim.runFor(Duration.ofMillis(100));
+        assertThat(commits).isEqualTo(hasGone ? 0 : 1);
+        assertThat(presence.isEvident()).isEqualTo(!hasGone);
+    }
+
     private void commitAfter(int runMillis, Presence.Line line) {
         Presence presence = new Presence(env, line);
         isRunning = true;
@@ -148,6 +162,16 @@ class PresenceTest {
 
         Distant(Duration roundTrip) {
             oneWay = roundTrip.dividedBy(2);
+        }
+
+        @Override
+        public boolean mayHaveBeenCutOff() {
+            return wasCutOff;
+        }
+
+        @Override
+        public void noteProven(long nanos) {
+            wasCutOff = false;
         }
 
         @Override
