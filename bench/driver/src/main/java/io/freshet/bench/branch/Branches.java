@@ -128,9 +128,10 @@ public final class Branches implements AutoCloseable {
         line.close();
     }
 
+    /** The driver is part 0, and gets half as many as a branch, since it also has the commits and the reads. */
     private List<List<Desk>> share(List<List<Desk>> audiences, int part) {
         return IntStream.range(0, audiences.size())
-                .filter(index -> index % (lines.size() + 1) == part)
+                .filter(index -> Math.ceilDiv(index % (2 * lines.size() + 1), 2) == part)
                 .mapToObj(audiences::get)
                 .toList();
     }

@@ -46,8 +46,8 @@ class BranchesTest {
         Gateways gateways = new Gateways(List.of(new Endpoint("g", 1, "d", "u", "right")), Map.of());
         try (Line line = join(port, "right");
                 Branches branches = joining.get()) {
-            assertThat(branches.deal(all, run, 10, gateways, List.of(), new SplittableRandom(1))).containsExactly(all.get(0), all.get(2));
-            assertThat(((Note.Brief) line.receive()).audiences()).containsExactly(all.get(1));
+            assertThat(branches.deal(all, run, 10, gateways, List.of(), new SplittableRandom(1))).containsExactly(all.get(0));
+            assertThat(((Note.Brief) line.receive()).audiences()).containsExactly(all.get(1), all.get(2));
 
             run.meters().acks("orders").record(6, 77);
             line.send(new Note.Subscribed());
