@@ -207,7 +207,8 @@ public final class FollowedTables {
                         .isEmpty();
     }
 
-    private List<TableDef> tablesOf(ViewDef view) {
+    /** The tables that it reads at any depth, of any source, as it was planned for them. */
+    public List<TableDef> tablesOf(ViewDef view) {
         return bottomUp(view, tablesOfView, (each, ofInputs) -> {
             Map<Long, TableDef> tables = new LinkedHashMap<>();
             each.plan()

@@ -49,7 +49,7 @@ final class WatchFeed {
     }
 
     void send(Watch.Event event) {
-        if (!(event instanceof Watch.CatalogChanged)) {
+        if (!(event instanceof Watch.CatalogChanged || event instanceof Watch.EncodedChange)) {
             waiting.removeIf(event.getClass()::isInstance);
         }
         waiting.add(event);

@@ -43,6 +43,7 @@ final class Watchers {
     private final CatalogSpread spread;
     private final Setbacks setbacks = new Setbacks();
     private @Nullable CatalogDelta lastChange;
+    private Watch.@Nullable Event lastEvent;
     private List<Watch.Group> lastGroups = List.of();
     private Watch.Groups described = Watch.Groups.of(lastGroups);
 
@@ -73,14 +74,14 @@ final class Watchers {
                 Watch.Start start = (Watch.Start) request;
                 boolean isCurrent = hasCatalog(start, state.catalog().version());
                 // A leader that has begun an era has changed the catalog before any gateway finds it.
-                CatalogDelta missed =
-                        lastChange != null && hasCatalog(start, lastChange.version() - 1) ? lastChange : null;
+                Watch.Event missed =
+                        lastChange != null && hasCatalog(start, lastChange.version() - 1) ? lastEvent : null;
                 spread.seen(link, isCurrent || missed != null ? start.version() : 0);
                 feed = new WatchFeed(
                         link, isCurrent || missed != null ? null : encodedCatalog(), Watchers.this::awaitTurn);
                 feeds.add(feed);
                 if (missed != null) {
-                    feed.send(new Watch.CatalogChanged(missed));
+                    feed.send(missed);
                 }
                 List.of(new Watch.Members(state.membership()), described, pulse())
                         .forEach(feed::send);
@@ -98,7 +99,8 @@ final class Watchers {
     void catalogChanged(CatalogDelta delta) {
         lastChange = delta;
         spread.onChanged(state.catalog());
-        broadcast(new Watch.CatalogChanged(delta));
+        lastEvent = Watch.EncodedChange.of(delta);
+        broadcast(lastEvent);
     }
 
     void membershipChanged() {

@@ -369,6 +369,7 @@ public final class ControllerClient {
                     arriving.clear();
                 }
                 case Watch.CatalogChanged changed -> adopt(changed.delta().applyTo(cache.current()));
+                case Watch.EncodedChange changed -> adopt(changed.delta().applyTo(cache.current()));
                 case Watch.Pulse pulse -> {
                     clock.heard(pulse.tickMicros());
                     heads = pulse.heads();

@@ -1,5 +1,7 @@
 package io.freshet.controller.placement;
 
+import io.freshet.catalog.FollowedTables;
+import io.freshet.plan.TableDef;
 import io.freshet.catalog.Catalog;
 import io.freshet.catalog.ViewDef;
 import io.freshet.catalog.ViewDef;
@@ -57,12 +59,12 @@ final class Affinity {
         if (units.size() < 2) {
             return List.of(units);
         }
-        Catalog catalog = situation.catalog();
+        FollowedTables reader = new FollowedTables(situation.catalog());
         Links links = new Links();
         List<Long> anchors = new ArrayList<>();
         for (T unit : units) {
             List<Long> read = viewsOf.apply(unit).stream()
-                    .flatMap(view -> tablesOf(view, catalog).stream())
+                    .flatMap(view -> tablesOf(view, reader).stream())
                     .toList();
             read.forEach(table -> links.join(table, read.getFirst()));
             anchors.add(read.isEmpty() ? SMALL : read.getFirst());
@@ -94,18 +96,13 @@ final class Affinity {
                 .sum();
     }
 
-    private Set<Long> tablesOf(long view, Catalog catalog) {
-        Set<Long> known = tables.get(view);
-        if (known != null) {
-            return known;
-        }
-        Set<Long> read = new TreeSet<>();
-        catalog.view(view).map(ViewDef::plan).ifPresent(plan -> {
-            plan.find(Plan.TableScan.class).forEach(scan -> read.add(scan.table().id()));
-            plan.find(Plan.ViewScan.class).forEach(scan -> read.addAll(tablesOf(scan.viewId(), catalog)));
-        });
-        tables.put(view, read);
-        return read;
+    private Set<Long> tablesOf(long view, FollowedTables reader) {
+        return tables.computeIfAbsent(
+                view,
+                _ -> reader.catalog().view(view).stream()
+                        .flatMap(found -> reader.tablesOf(found).stream())
+                        .map(TableDef::id)
+                        .collect(Collectors.toCollection(TreeSet::new)));
     }
 
     /** Sets of tables, each known by one of its members. */

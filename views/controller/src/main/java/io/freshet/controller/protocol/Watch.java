@@ -1,5 +1,6 @@
 package io.freshet.controller.protocol;
 
+import io.freshet.core.ClusterVersion;
 import io.freshet.catalog.CatalogDelta;
 import io.freshet.consensus.Bookmark;
 import io.freshet.core.Frontier;
@@ -62,6 +63,24 @@ public final class Watch {
     /** What makes the catalog's next version. */
     @Tag(2)
     public record CatalogChanged(CatalogDelta delta) implements Event {}
+
+    /** The same, encoded once for all gateways. */
+    @Tag(260)
+    @Since(7)
+    @SuppressWarnings("ArrayRecordComponent") // It is never changed or compared.
+    public record EncodedChange(byte[] encoded) implements Event {
+        private static final Codec<CatalogChanged> CODEC = Codec.of(CatalogChanged.class);
+
+        /** In the form that the cluster's version allows. */
+        public static Event of(CatalogDelta delta) {
+            CatalogChanged change = new CatalogChanged(delta);
+            return ClusterVersion.spoken() >= 7 ? new EncodedChange(CODEC.encode(change)) : change;
+        }
+
+        public CatalogDelta delta() {
+            return CODEC.decode(encoded).delta();
+        }
+    }
 
     /** Gateways get each membership at first hand, since a view that has moved stalls until they know. */
     @Tag(3)
