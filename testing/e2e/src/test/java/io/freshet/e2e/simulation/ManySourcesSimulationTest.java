@@ -67,6 +67,24 @@ class ManySourcesSimulationTest {
     }
 
     @Test
+    void aCommitWaitsUnder250MillisecondsForAMomentOf30SourcesWhoseMessagesAreDelayed() {
+        Firm firm = new Firm(1, 30);
+        firm.sim.network().setDelay(ofMillis(1), ofMillis(20));
+        firm.sim.runFor(ofSeconds(1));
+        Duration from = firm.sim.elapsed();
+        firm.sim.runFor(ofSeconds(Long.getLong("moments.seconds", 3)));
+        Duration until = firm.sim.elapsed();
+        firm.sim.runUntil(() -> firm.logged.getLast().at.compareTo(until.plusMillis(300)) > 0
+                && firm.logged.getLast().frontier.hasAll(firm.names));
+
+        firm.checkMoments();
+        List<Duration> waits = firm.waitsForAMomentOfAll(from, until);
+        System.out.printf(
+                "With delays: p50 %s, p99 %s%n", waits.get(waits.size() / 2), waits.get(waits.size() * 99 / 100));
+        assertThat(waits.get(waits.size() * 99 / 100)).isLessThan(ofMillis(250));
+    }
+
+    @Test
     void momentsAreRealAndOrderedUnderRandomFaults() {
         ClusterSimulationTest.runAll(seeds(12), seed -> {
             Firm firm = new Firm(seed, 8);

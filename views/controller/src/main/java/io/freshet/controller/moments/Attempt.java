@@ -31,8 +31,13 @@ final class Attempt {
      * Sources that are asked together, and left out if they take longer than {@code patience}.
      *
      * @param isInstant whether it is the last, and its one source's reading is {@linkplain SourceProbe#canBeTheInstant the instant}
+     * @param isThorough whether no told position stands in for an answer until the patience has run out
      */
-    record Wave(List<Source> sources, Duration patience, boolean isInstant) {
+    record Wave(List<Source> sources, Duration patience, boolean isInstant, boolean isThorough) {
+        Wave(List<Source> sources, Duration patience, boolean isInstant) {
+            this(sources, patience, isInstant, false);
+        }
+
         Wave(List<Source> sources, Duration patience) {
             this(sources, patience, false);
         }
@@ -53,7 +58,7 @@ final class Attempt {
     }
 
     /** With no more sources than this, pauses are too rare to be worth a message for each of their entries. */
-    private static final int FEW = 6;
+    static final int FEW = 6;
 
     /** Beyond twice the round trip, how long round one waits for a source that tells of its positions. */
     private static final Duration SLACK = Duration.ofMillis(1);
@@ -130,7 +135,7 @@ final class Attempt {
         Duration brief = SLACK.plusNanos(2 * roundTripNanos);
         if (wave.sources().isEmpty()) {
             await(Duration.ZERO, this::endWave);
-        } else if (isWide && brief.compareTo(wave.patience()) < 0) {
+        } else if (isWide && !wave.isThorough() && brief.compareTo(wave.patience()) < 0) {
             await(brief, () -> doWithoutAnswers(wave, wave.patience().minus(brief)));
         } else {
             await(wave.patience(), isWide ? () -> doWithoutAnswers(wave, Duration.ZERO) : this::endWave);

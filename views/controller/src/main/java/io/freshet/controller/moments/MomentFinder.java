@@ -75,6 +75,7 @@ public final class MomentFinder {
     /** Those of them that began before a turn was due, will soon end, and read a source that has a hold. Their second readings would end it. */
     private final Set<Object> inTheWayOfHolds = new HashSet<>();
 
+    private final Map<Set<String>, Manner> manners = new HashMap<>();
     private final HoldTurns holds;
     private final Instants instants = new Instants();
     private final CausalSources causal;
@@ -125,6 +126,7 @@ public final class MomentFinder {
     public void serve(Map<List<String>, Long> views) {
         if (circles.isEmpty() || !sourceSets.equals(views.keySet())) {
             sourceSets = views.keySet();
+            manners.clear();
             circles = Circles.of(sources.stream().map(Source::name).toList(), views);
         }
     }
@@ -313,6 +315,26 @@ public final class MomentFinder {
     }
 
     private void attempt(Set<String> circle, List<Source> members) {
+        List<Source> heard = members.stream()
+                .filter(source -> source.pace() != Pace.SILENT && !source.probe().isCausal())
+                .toList();
+        if (mannerOf(circle).isThorough(heard, tickMicros.getAsLong())) {
+            start(new Kind(circle, Pace.NEAR), List.of(new Wave(heard, Manner.PATIENCE, false, true)), Source.NEAR, true);
+        } else {
+            attemptByPace(circle, members);
+        }
+        for (Source source : at(Pace.SILENT, members)) {
+            if (source.probe().isResponsive()) {
+                start(source, List.of(new Wave(List.of(source), Source.SLOW)), Source.SLOW, false);
+            }
+        }
+    }
+
+    private Manner mannerOf(Set<String> circle) {
+        return manners.computeIfAbsent(circle, _ -> new Manner());
+    }
+
+    private void attemptByPace(Set<String> circle, List<Source> members) {
         List<Source> prompt = at(Pace.PROMPT, members);
         List<Source> near = at(Pace.NEAR, members);
         List<Source> slow = at(Pace.SLOW, members);
@@ -336,11 +358,6 @@ public final class MomentFinder {
                     .filter(wave -> !wave.sources().isEmpty())
                     .toList();
             start(new Kind(circle, Pace.SLOW), waves, Source.SLOW, true);
-        }
-        for (Source source : at(Pace.SILENT, members)) {
-            if (source.probe().isResponsive()) {
-                start(source, List.of(new Wave(List.of(source), Source.SLOW)), Source.SLOW, false);
-            }
         }
     }
 
@@ -404,15 +421,27 @@ public final class MomentFinder {
                         .anyMatch(source -> source.probe().holdStopsCommits())) {
             inTheWayOfHolds.add(kind);
         }
+        Consumer<Frontier> judge = _ -> {};
+        if (widest && kind instanceof Kind own) {
+            Manner manner = mannerOf(own.circle());
+            int asked = waves.stream().mapToInt(wave -> wave.sources().size()).sum();
+            manner.onAttempt(tickMicros.getAsLong());
+            judge = frontier -> {
+                if (frontier.sources().size() == asked) {
+                    manner.onSuccess();
+                }
+            };
+        }
         start(
                 kind,
                 waves,
                 confirmPatience,
                 holds.wasRecent() ? TRIES_AFTER_A_HOLD : TRIES * pacing.ticksAMoment(),
-                widest && holds.isDue());
+                widest && holds.isDue(),
+                judge);
     }
 
-    private void start(Object kind, List<Wave> waves, Duration confirmPatience, int tries, boolean stopsCommits) {
+    private void start(Object kind, List<Wave> waves, Duration confirmPatience, int tries, boolean stopsCommits, Consumer<Frontier> judge) {
         long startedAt = tickMicros.getAsLong();
         Attempt.Listener listener = new Attempt.Listener() {
             private OptionalLong time = OptionalLong.empty();
@@ -430,6 +459,7 @@ public final class MomentFinder {
             public void onMoment(Frontier frontier) {
                 propose(frontier, time, position, startedAt);
                 joining.accept(frontier);
+                judge.accept(frontier);
             }
 
             @Override
@@ -437,7 +467,7 @@ public final class MomentFinder {
                 // Its second reading would end a hold that had begun meanwhile.
                 boolean again = tries > 1 && !holds.isComing();
                 if (again) {
-                    env.execute(() -> start(kind, waves, confirmPatience, tries - 1, stopsCommits));
+                    env.execute(() -> start(kind, waves, confirmPatience, tries - 1, stopsCommits, judge));
                 }
                 return again;
             }
