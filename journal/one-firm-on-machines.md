@@ -10,3 +10,7 @@ One copy of Lumen and its driver fill most of 32 cores, so these need more machi
 4. Does one firm at ten times hold a p99 of 250 ms? If not, what is the largest that does?
 
 The first three share one start.
+
+Ten times did not hold. So, on the calmest 60 of its machines:
+
+5. Does three times hold once the machines that lose most time are left out, and do the fixes from the first runs work?
