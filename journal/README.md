@@ -224,3 +224,4 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [Runs over PostgreSQL](runs-over-postgres.md)
 - [Runs at scale](runs-at-scale.md)
 - [Independent drivers, and one firm](independent-drivers.md)
+- [One firm on real machines](one-firm-on-machines.md)
