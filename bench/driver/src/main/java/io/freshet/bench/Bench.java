@@ -112,7 +112,8 @@ public final class Bench {
         Primaries primaries = gateways.primaries();
         List<String> ofBranches;
         try (profile;
-                Branches branches = new Branches(options.branches(), gateways.pick(0).password(), out);
+                Branches branches =
+                        new Branches(options.branches(), gateways.pick(0).password(), out);
                 BorrowedRows borrowed =
                         new BorrowedRows(gateways, options.load().copy(), history)) {
             lumen = Lumen.prepare(
@@ -151,7 +152,8 @@ public final class Bench {
         return big.startsLoaded() ? batch.load(gateways, history, out) : Frontier.EMPTY;
     }
 
-    private Timeline drive(Lumen lumen, @Nullable Primaries primaries, Branches branches) throws IOException, SQLException {
+    private Timeline drive(Lumen lumen, @Nullable Primaries primaries, Branches branches)
+            throws IOException, SQLException {
         try (lumen;
                 primaries;
                 Sinks sinks = new Sinks(options.sinks(), lumen.run())) {

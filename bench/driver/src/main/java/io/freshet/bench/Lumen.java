@@ -1,9 +1,8 @@
 package io.freshet.bench;
 
-import java.util.function.UnaryOperator;
-import io.freshet.bench.drive.Desk;
 import io.freshet.bench.data.Dataset;
 import io.freshet.bench.data.Workload;
+import io.freshet.bench.drive.Desk;
 import io.freshet.bench.drive.Dispatchers;
 import io.freshet.bench.drive.Gateways;
 import io.freshet.bench.drive.OtherCopies;
@@ -24,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A workload on a cluster: its rows loaded, its views filled, and its clients ready to start. */

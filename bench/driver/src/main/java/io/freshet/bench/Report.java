@@ -195,7 +195,8 @@ public final class Report {
     void addBranch(Report branch) {
         wrongAnswers.addAll(branch.wrongAnswers);
         Optional<String> whyVoid = whyVoid().or(branch::whyVoid);
-        values.replaceAll((name, own) -> branch.values.containsKey(name) ? combine(name, own, branch.values.get(name)) : own);
+        values.replaceAll(
+                (name, own) -> branch.values.containsKey(name) ? combine(name, own, branch.values.get(name)) : own);
         values.put(VOID, whyVoid.orElse(null));
         dropFiguresIfWrong();
     }

@@ -10,7 +10,6 @@ import io.freshet.controller.placement.SavedRuns;
 import io.freshet.controller.placement.Succession;
 import io.freshet.controller.placement.WorkerId;
 import io.freshet.controller.placement.Workers;
-import io.freshet.controller.protocol.PackedViews;
 import io.freshet.controller.protocol.Work;
 import io.freshet.core.ClusterVersion;
 import io.freshet.runtime.config.ClusterConfig;

@@ -144,7 +144,8 @@ final class Leadership {
         preparations = new Preparations(
                 env, workers, state.moments(), probes::get, state.placement().runs());
         probes.forEach(this::watchBigTransactions);
-        dispatcher = new Dispatcher(workers, succession, preparations, planner.saved(), new Packer(env, this::dispatch), env::config);
+        dispatcher = new Dispatcher(
+                workers, succession, preparations, planner.saved(), new Packer(env, this::dispatch), env::config);
         stores = new StoreAdmin(env, this::confirmLastSeq, new ShardsPast(state));
         histories = new HistoryWatch(env, state, probes, stores, this::proposeThen);
         admissions = new Admissions(
@@ -478,7 +479,8 @@ final class Leadership {
 
     private void dispatch() {
         if (!isClosed) {
-            dispatcher.dispatch(planner.toBuild(groups()), state.catalog(), state.moments().lastSeq());
+            dispatcher.dispatch(
+                    planner.toBuild(groups()), state.catalog(), state.moments().lastSeq());
         }
     }
 

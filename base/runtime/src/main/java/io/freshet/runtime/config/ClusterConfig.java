@@ -236,7 +236,8 @@ public record ClusterConfig(
 
     /** This cluster at another cluster version, for a file that no running node will read. */
     public ClusterConfig atVersion(int spoken) {
-        return with(new Membership(epoch, nodes, shardMap().foundedAt(spoken), moves, restores, spoken, appliedMachines));
+        return with(
+                new Membership(epoch, nodes, shardMap().foundedAt(spoken), moves, restores, spoken, appliedMachines));
     }
 
     /** This cluster with another wish for its machines and nodes. */

@@ -1,9 +1,9 @@
 package io.freshet.runtime.config;
 
-import io.freshet.core.codec.Since;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.freshet.core.Check;
 import io.freshet.core.Hashing;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -31,7 +31,9 @@ public record ShardMap(
         List<Integer> to,
         long sinceMoment,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer parts,
-        @Since(7) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer mostGathered) {
+
+        @Since(7) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+        Integer mostGathered) {
     private static final int SOURCES_A_PART = 3;
 
     /** All that decides where a view is kept. */
@@ -72,7 +74,9 @@ public record ShardMap(
                         .distinct()
                         .count()
                 / SOURCES_A_PART;
-        return parts < 2 ? null : new ShardMap(0, Phase.SETTLED, shardsOf(nodes), shardsOf(nodes), 0, parts, SOURCES_A_PART);
+        return parts < 2
+                ? null
+                : new ShardMap(0, Phase.SETTLED, shardsOf(nodes), shardsOf(nodes), 0, parts, SOURCES_A_PART);
     }
 
     /** This map for a cluster that has yet to start, and will then speak this version. */
@@ -94,7 +98,13 @@ public record ShardMap(
     public ShardMap copyingTo(List<Integer> shards, long lastMoment) {
         Check.that(phase != Phase.HANDING_OVER, "a handover can't be called off");
         return new ShardMap(
-                version + 1, shards.equals(from) ? Phase.SETTLED : Phase.COPYING, from, shards, lastMoment, parts, mostGathered);
+                version + 1,
+                shards.equals(from) ? Phase.SETTLED : Phase.COPYING,
+                from,
+                shards,
+                lastMoment,
+                parts,
+                mostGathered);
     }
 
     public ShardMap handingOver() {

@@ -8,7 +8,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ShardMapTest {
-    private static final List<String> SOURCES = IntStream.rangeClosed(1, 30).mapToObj(n -> "s" + n).toList();
+    private static final List<String> SOURCES =
+            IntStream.rangeClosed(1, 30).mapToObj(n -> "s" + n).toList();
 
     private final ClusterConfig config = ClusterConfig.of(Stream.concat(
                     SOURCES.stream().map(source -> NodeSpec.sourceVoter(source, 1, source, 1)),
@@ -23,7 +24,13 @@ class ShardMapTest {
     @Test
     void viewsOverAUnionUseEveryShardAlsoAfterAMove() {
         assertThat(shardsUsed(config.shardMap(), 10)).isEqualTo(20);
-        assertThat(shardsUsed(config.shardMap().copyingTo(List.of(1, 2, 3, 4), 0).handingOver().settled(), 10)).isEqualTo(4);
+        assertThat(shardsUsed(
+                        config.shardMap()
+                                .copyingTo(List.of(1, 2, 3, 4), 0)
+                                .handingOver()
+                                .settled(),
+                        10))
+                .isEqualTo(4);
     }
 
     @Test

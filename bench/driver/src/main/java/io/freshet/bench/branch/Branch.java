@@ -58,14 +58,17 @@ public final class Branch {
     private volatile boolean isClosed;
     private double worstAfterwardsMs;
 
-    private Branch(Line line, Note.Brief brief, Collection<Endpoint> all, Path scratch, PrintWriter out) throws IOException {
+    private Branch(Line line, Note.Brief brief, Collection<Endpoint> all, Path scratch, PrintWriter out)
+            throws IOException {
         this.line = line;
         this.brief = brief;
         this.out = out;
         this.random = new SplittableRandom(brief.seed());
         Meters meters = new Meters(Frontier.of(brief.loaded()), brief.rate());
         this.run = new Run(new Supervisor(), meters, new Findings(), new History(scratch), brief.copy(), false);
-        List<Endpoint> usable = all.stream().filter(each -> brief.gateways().contains(each.toString())).toList();
+        List<Endpoint> usable = all.stream()
+                .filter(each -> brief.gateways().contains(each.toString()))
+                .toList();
         if (usable.size() != brief.gateways().size()) {
             throw new BenchException("this cluster file lacks some of the driver's gateways");
         }
@@ -78,12 +81,15 @@ public final class Branch {
     }
 
     /** Waits for the driver at this address, and returns when it has the branch's report. */
-    public static void serve(String host, int port, Collection<Endpoint> gateways, Path scratch, Reporter reporter, PrintWriter out) throws IOException {
+    public static void serve(
+            String host, int port, Collection<Endpoint> gateways, Path scratch, Reporter reporter, PrintWriter out)
+            throws IOException {
         try (Line line = new Line(connect(host, port))) {
             if (!(line.greeting() instanceof Note.Challenge(String nonce))) {
                 throw new BenchException(host + ":" + port + " is no driver");
             }
-            line.send(new Note.Proof(Line.digest(nonce, gateways.iterator().next().password())));
+            line.send(
+                    new Note.Proof(Line.digest(nonce, gateways.iterator().next().password())));
             out.println("Waiting for the driver to load and fill");
             if (!(line.receive() instanceof Note.Brief brief)) {
                 throw new BenchException(host + ":" + port + " is no driver");
@@ -114,15 +120,26 @@ public final class Branch {
     private void work(Reporter reporter) throws IOException {
         // So the clock is known before any commit.
         line.send(new Note.Ping(Clock.now()));
-        Thread hearing = Thread.ofPlatform().name("driver").daemon().start(run.supervisor().watched(this::hear));
-        Thread pings = Thread.ofPlatform().name("pings").daemon().start(run.supervisor().watched(this::ping));
+        Thread hearing = Thread.ofPlatform()
+                .name("driver")
+                .daemon()
+                .start(run.supervisor().watched(this::hear));
+        Thread pings = Thread.ofPlatform()
+                .name("pings")
+                .daemon()
+                .start(run.supervisor().watched(this::ping));
         try (audiences) {
-            Progress subscribing = new Progress(out, "Subscribing %,d audiences", brief.audiences().size());
+            Progress subscribing = new Progress(
+                    out, "Subscribing %,d audiences", brief.audiences().size());
             audiences.subscribe(brief.audiences(), random.split(), subscribing);
             subscribing.finish();
             line.send(new Note.Subscribed());
             Frontier heads = watch();
-            run.supervisor().await(() -> run.meters().viewsBehind(heads).isEmpty(), CATCH_UP_LIMIT, () -> "some views are still behind " + heads);
+            run.supervisor()
+                    .await(
+                            () -> run.meters().viewsBehind(heads).isEmpty(),
+                            CATCH_UP_LIMIT,
+                            () -> "some views are still behind " + heads);
             audiences.sample(random, Duration.ZERO);
             run.supervisor().sleep(SECOND);
         } finally {
@@ -156,7 +173,9 @@ public final class Branch {
         worstAfterwardsMs = Math.max(worstAfterwardsMs, waits.stayed());
         double second = Clock.secondsSince(run.meters().window().start());
         if (isClosed) {
-            out.printf("losing %4.0f s  stayed %5.0f  resumed %5.0f ms | %s%n", second, waits.stayed(), waits.resumed(), figures);
+            out.printf(
+                    "losing %4.0f s  stayed %5.0f  resumed %5.0f ms | %s%n",
+                    second, waits.stayed(), waits.resumed(), figures);
         } else {
             out.println((second < 0 ? "warm-up " : "%5.0f s ".formatted(second)) + figures);
         }

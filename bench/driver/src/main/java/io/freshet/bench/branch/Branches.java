@@ -62,13 +62,23 @@ public final class Branches implements AutoCloseable {
 
     /** Gives each branch its share of the audiences, and returns the driver's own. */
     public List<List<Desk>> deal(
-            List<List<Desk>> audiences, Run run, int rate, Gateways gateways, List<String> losing, SplittableRandom random) {
+            List<List<Desk>> audiences,
+            Run run,
+            int rate,
+            Gateways gateways,
+            List<String> losing,
+            SplittableRandom random) {
         Map<String, Long> loaded = new HashMap<>();
-        run.meters().heads().sources().forEach(source -> loaded.put(source, run.meters().acks(source).loaded()));
-        List<String> addresses = gateways.shared().stream().map(Endpoint::toString).toList();
+        run.meters()
+                .heads()
+                .sources()
+                .forEach(source -> loaded.put(source, run.meters().acks(source).loaded()));
+        List<String> addresses =
+                gateways.shared().stream().map(Endpoint::toString).toList();
         for (int i = 0; i < lines.size(); i++) {
             Line line = lines.get(i);
-            line.send(new Note.Brief(run.copy(), rate, loaded, addresses, losing, random.nextLong(), share(audiences, i + 1)));
+            line.send(new Note.Brief(
+                    run.copy(), rate, loaded, addresses, losing, random.nextLong(), share(audiences, i + 1)));
             start("branch", run, () -> hear(line, run));
         }
         return share(audiences, 0);
@@ -76,7 +86,8 @@ public final class Branches implements AutoCloseable {
 
     /** Returns when all their subscribers have a frontier. They are told of the commits from then on. */
     public void awaitSubscribed(Run run) {
-        run.supervisor().await(() -> subscribed.get() == lines.size(), ANSWER_LIMIT, () -> "a branch has not subscribed");
+        run.supervisor()
+                .await(() -> subscribed.get() == lines.size(), ANSWER_LIMIT, () -> "a branch has not subscribed");
         lines.forEach(line -> start("acknowledgements", run, () -> feed(line, run)));
     }
 
@@ -94,7 +105,8 @@ public final class Branches implements AutoCloseable {
         run.supervisor().await(() -> results.size() == lines.size(), ANSWER_LIMIT, () -> "a branch has not reported");
         isOver = true;
         for (Note.Result result : results) {
-            KeptSamples.parse(result.samples(), Check.notNull(run.history(), "the history")).forEach(run.findings()::sample);
+            KeptSamples.parse(result.samples(), Check.notNull(run.history(), "the history"))
+                    .forEach(run.findings()::sample);
         }
     }
 
@@ -117,7 +129,8 @@ public final class Branches implements AutoCloseable {
             line.send(new Note.Challenge(nonce));
             if (line.greeting() instanceof Note.Proof(String digest)
                     && digest != null
-                    && MessageDigest.isEqual(digest.getBytes(UTF_8), Line.digest(nonce, password).getBytes(UTF_8))) {
+                    && MessageDigest.isEqual(
+                            digest.getBytes(UTF_8), Line.digest(nonce, password).getBytes(UTF_8))) {
                 lines.add(line);
                 return;
             }
@@ -153,7 +166,8 @@ public final class Branches implements AutoCloseable {
             switch (line.receive()) {
                 case Note.Ping(long sent) -> line.send(new Note.Pong(sent, Clock.now()));
                 case Note.Subscribed _ -> subscribed.incrementAndGet();
-                case Note.Failed(String why) -> run.supervisor().fail("the branch on " + line.peer() + " failed: " + why);
+                case Note.Failed(String why) ->
+                    run.supervisor().fail("the branch on " + line.peer() + " failed: " + why);
                 case Note.Result result -> {
                     results.add(result);
                     return;
@@ -165,7 +179,10 @@ public final class Branches implements AutoCloseable {
 
     private void feed(Line line, Run run) {
         Map<String, AckScan> scans = new HashMap<>();
-        run.meters().heads().sources().forEach(source -> scans.put(source, new AckScan(run.meters().acks(source))));
+        run.meters()
+                .heads()
+                .sources()
+                .forEach(source -> scans.put(source, new AckScan(run.meters().acks(source))));
         while (!isOver) {
             long asOf = Clock.now();
             Map<String, long[]> commits = new HashMap<>();

@@ -3,8 +3,8 @@ package io.freshet.bench.branch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.freshet.bench.drive.BenchException;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;

@@ -28,7 +28,8 @@ public final class Audiences implements AutoCloseable {
         this.run = run;
         this.gateways = gateways;
         this.loops = LoopWatch.watched("subscriber", loopCount, run.meters().lateness());
-        this.timings = loops.all().stream().map(loop -> new Timings(loop, knownUntil)).toList();
+        this.timings =
+                loops.all().stream().map(loop -> new Timings(loop, knownUntil)).toList();
     }
 
     /** Returns when every subscriber has its first frontier. */
@@ -36,7 +37,12 @@ public final class Audiences implements AutoCloseable {
         for (List<Desk> ofView : byView) {
             awaitStarted(count - MAX_STARTING, progress);
             Timings onLoop = timings.get(random.nextInt(timings.size()));
-            Audience audience = new Audience(run, gateways, onLoop, ofView, random.nextInt(gateways.shared().size()));
+            Audience audience = new Audience(
+                    run,
+                    gateways,
+                    onLoop,
+                    ofView,
+                    random.nextInt(gateways.shared().size()));
             all.add(audience);
             count += ofView.size();
             audience.connect();

@@ -1,6 +1,5 @@
 package io.freshet.bench.drive;
 
-import java.util.function.UnaryOperator;
 import io.freshet.bench.data.Firm;
 import io.freshet.bench.data.Workload;
 import io.freshet.bench.measure.Meters;
@@ -23,7 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;

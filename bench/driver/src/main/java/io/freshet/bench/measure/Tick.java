@@ -44,7 +44,11 @@ public record Tick(
 
     private String freshness() {
         return String.format(
-                Locale.ROOT, "freshness p50 %4.0f  p99 %4.0f  worst %5.0f ms", freshnessP50Ms, freshnessP99Ms, worstMs());
+                Locale.ROOT,
+                "freshness p50 %4.0f  p99 %4.0f  worst %5.0f ms",
+                freshnessP50Ms,
+                freshnessP99Ms,
+                worstMs());
     }
 
     private String withStalls(String figures) {

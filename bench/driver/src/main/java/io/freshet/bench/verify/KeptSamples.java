@@ -1,9 +1,9 @@
 package io.freshet.bench.verify;
 
-import java.nio.file.Files;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.freshet.core.Frontier;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -31,15 +31,14 @@ public final class KeptSamples {
     }
 
     public static String text(List<Sample> samples) throws IOException {
-        return JSON.writeValueAsString(
-                samples.stream()
-                        .map(sample -> new Kept(
-                                sample.origin(),
-                                sample.view(),
-                                sample.filter(),
-                                sample.frontier().toString(),
-                                sample.rows() instanceof Bag bag ? counts(bag) : null))
-                        .toList());
+        return JSON.writeValueAsString(samples.stream()
+                .map(sample -> new Kept(
+                        sample.origin(),
+                        sample.view(),
+                        sample.filter(),
+                        sample.frontier().toString(),
+                        sample.rows() instanceof Bag bag ? counts(bag) : null))
+                .toList());
     }
 
     public static List<Sample> read(History history) throws IOException {

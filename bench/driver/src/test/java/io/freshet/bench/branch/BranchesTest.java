@@ -35,24 +35,29 @@ class BranchesTest {
         try (ServerSocket free = new ServerSocket(0)) {
             port = free.getLocalPort();
         }
-        FutureTask<Branches> joining =
-                new FutureTask<>(() -> new Branches(new Branches.Plan(1, port), "right", new PrintWriter(Writer.nullWriter())));
+        FutureTask<Branches> joining = new FutureTask<>(
+                () -> new Branches(new Branches.Plan(1, port), "right", new PrintWriter(Writer.nullWriter())));
         Thread.ofPlatform().daemon().start(joining);
         try (Line stranger = join(port, "wrong")) {
             assertThatThrownBy(stranger::receive).isInstanceOf(BenchException.class);
         }
-        Run run = new Run(new Supervisor(), new Meters(Frontier.parse("orders:5"), 10), new Findings(), null, Copy.ALONE, false);
-        List<List<Desk>> all = Stream.of("a", "b", "c").map(view -> List.of(new Desk(view, new Filter("id", "1")))).toList();
+        Run run = new Run(
+                new Supervisor(), new Meters(Frontier.parse("orders:5"), 10), new Findings(), null, Copy.ALONE, false);
+        List<List<Desk>> all = Stream.of("a", "b", "c")
+                .map(view -> List.of(new Desk(view, new Filter("id", "1"))))
+                .toList();
         Gateways gateways = new Gateways(List.of(new Endpoint("g", 1, "d", "u", "right")), Map.of());
         try (Line line = join(port, "right");
                 Branches branches = joining.get()) {
-            assertThat(branches.deal(all, run, 10, gateways, List.of(), new SplittableRandom(1))).containsExactly(all.get(0));
+            assertThat(branches.deal(all, run, 10, gateways, List.of(), new SplittableRandom(1)))
+                    .containsExactly(all.get(0));
             assertThat(((Note.Brief) line.receive()).audiences()).containsExactly(all.get(1), all.get(2));
 
             run.meters().acks("orders").record(6, 77);
             line.send(new Note.Subscribed());
             branches.awaitSubscribed(run);
-            assertThat(((Note.Acknowledged) line.receive()).commits().get("orders")).containsExactly(6, 77);
+            assertThat(((Note.Acknowledged) line.receive()).commits().get("orders"))
+                    .containsExactly(6, 77);
         }
     }
 

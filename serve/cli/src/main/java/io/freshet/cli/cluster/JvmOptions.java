@@ -55,7 +55,9 @@ final class JvmOptions {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
         options.addAll(
-                isQuietController(node.role(), config) ? QUIET_COLLECTOR : collector(node.role(), heapMb, machine, whole.cores()));
+                isQuietController(node.role(), config)
+                        ? QUIET_COLLECTOR
+                        : collector(node.role(), heapMb, machine, whole.cores()));
         options.addAll(compiler(node.role(), config, machine));
         long ownCores = node.role() == Role.WORKER ? config.get(ClusterSetting.WORKER_CORES) : 0;
         if (ownCores > 0) {
@@ -149,7 +151,8 @@ final class JvmOptions {
             options.addAll(List.of("-XX:MinHeapFreeRatio=18", "-XX:MaxHeapFreeRatio=20", "-XX:G1ReservePercent=2"));
         }
         if (role == Role.CAPTURE && machine.hasSpareCores()) {
-            options.add("-XX:ParallelGCThreads=" + Math.min(8, cores)); // All of a first copy's rows outlast a collection.
+            options.add(
+                    "-XX:ParallelGCThreads=" + Math.min(8, cores)); // All of a first copy's rows outlast a collection.
         }
         if (role == Role.GATEWAY && machine.hasSpareCores()) {
             // Each connection's objects are written again and again. It is cheaper to scan them once for each

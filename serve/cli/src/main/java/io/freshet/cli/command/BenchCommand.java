@@ -2,10 +2,10 @@ package io.freshet.cli.command;
 
 import static io.freshet.cli.CommandException.require;
 
-import io.freshet.bench.branch.Branches;
 import io.freshet.bench.Bench;
 import io.freshet.bench.Merge;
 import io.freshet.bench.Report;
+import io.freshet.bench.branch.Branches;
 import io.freshet.bench.data.Copy;
 import io.freshet.bench.data.Workload;
 import io.freshet.bench.drive.Parallel;
@@ -107,7 +107,10 @@ final class BenchCommand extends LumenCommand {
             description = "With --on: share the subscribers with N runs of freshet bench-branch on other machines.")
     private int branches;
 
-    @Option(names = "--branch-port", paramLabel = "P", description = "Where they connect. The default is ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--branch-port",
+            paramLabel = "P",
+            description = "Where they connect. The default is ${DEFAULT-VALUE}.")
     private int branchPort = BranchCommand.USUAL_PORT;
 
     @Option(
@@ -223,7 +226,10 @@ final class BenchCommand extends LumenCommand {
         require(branches >= 0 && branches <= MOST_BRANCHES, "--branches must be from 0 to " + MOST_BRANCHES);
         require(
                 branches == 0
-                        || (on != null && (copies == 1 || onlyCopy != null) && (scenario == Scenario.STEADY || scenario == Scenario.TWO_VOTERS) && !postgres.isUsed()),
+                        || (on != null
+                                && (copies == 1 || onlyCopy != null)
+                                && (scenario == Scenario.STEADY || scenario == Scenario.TWO_VOTERS)
+                                && !postgres.isUsed()),
                 "--branches needs --on, one driver, the scenario steady or two-voters, and built-in sources");
         require(recordIn == null || onlyCopy != null, "--record needs --copy");
         require(

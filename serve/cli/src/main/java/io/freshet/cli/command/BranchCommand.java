@@ -20,7 +20,10 @@ final class BranchCommand extends ClusterCommand {
     @Parameters(paramLabel = "HOST", description = "The driver's machine.")
     private String host = "";
 
-    @Option(names = "--branch-port", paramLabel = "P", description = "The driver's port. The default is ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--branch-port",
+            paramLabel = "P",
+            description = "The driver's port. The default is ${DEFAULT-VALUE}.")
     private int port = USUAL_PORT;
 
     @Override

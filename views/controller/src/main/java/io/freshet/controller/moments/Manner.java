@@ -33,7 +33,8 @@ final class Manner {
         boolean hasFailed =
                 attempts > 1 && nowMicros - sinceMicros >= (isThorough ? THOROUGH_TRIAL_MICROS : QUICK_TRIAL_MICROS);
         boolean wanted = isThorough ? !hasFailed && nowMicros - changedMicros < LONGEST_THOROUGH_MICROS : hasFailed;
-        if (isThorough != (wanted && heard.size() > Attempt.FEW && heard.stream().allMatch(Manner::suits))) {
+        if (isThorough
+                != (wanted && heard.size() > Attempt.FEW && heard.stream().allMatch(Manner::suits))) {
             isThorough = !isThorough;
             changedMicros = nowMicros;
             attempts = 0;

@@ -316,10 +316,15 @@ public final class MomentFinder {
 
     private void attempt(Set<String> circle, List<Source> members) {
         List<Source> heard = members.stream()
-                .filter(source -> source.pace() != Pace.SILENT && !source.probe().isCausal())
+                .filter(source ->
+                        source.pace() != Pace.SILENT && !source.probe().isCausal())
                 .toList();
         if (mannerOf(circle).isThorough(heard, tickMicros.getAsLong())) {
-            start(new Kind(circle, Pace.NEAR), List.of(new Wave(heard, Manner.PATIENCE, false, true)), Source.NEAR, true);
+            start(
+                    new Kind(circle, Pace.NEAR),
+                    List.of(new Wave(heard, Manner.PATIENCE, false, true)),
+                    Source.NEAR,
+                    true);
         } else {
             attemptByPace(circle, members);
         }
@@ -441,7 +446,13 @@ public final class MomentFinder {
                 judge);
     }
 
-    private void start(Object kind, List<Wave> waves, Duration confirmPatience, int tries, boolean stopsCommits, Consumer<Frontier> judge) {
+    private void start(
+            Object kind,
+            List<Wave> waves,
+            Duration confirmPatience,
+            int tries,
+            boolean stopsCommits,
+            Consumer<Frontier> judge) {
         long startedAt = tickMicros.getAsLong();
         Attempt.Listener listener = new Attempt.Listener() {
             private OptionalLong time = OptionalLong.empty();

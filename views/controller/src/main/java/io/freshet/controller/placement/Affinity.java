@@ -1,11 +1,9 @@
 package io.freshet.controller.placement;
 
-import io.freshet.catalog.FollowedTables;
-import io.freshet.plan.TableDef;
 import io.freshet.catalog.Catalog;
+import io.freshet.catalog.FollowedTables;
 import io.freshet.catalog.ViewDef;
-import io.freshet.catalog.ViewDef;
-import io.freshet.plan.Plan;
+import io.freshet.plan.TableDef;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -1,8 +1,8 @@
 package io.freshet.controller.protocol;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.catalog.CatalogDelta;
 import io.freshet.consensus.Bookmark;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.codec.Codec;
 import io.freshet.core.codec.Since;
