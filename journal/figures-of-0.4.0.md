@@ -54,3 +54,20 @@ and no wrong answer, on one virtual machine with 32 AMD EPYC vCPUs and one disk.
 | --- | --- | --- |
 | `bench/flink/run`, at a tenth of Lumen's rows, three times | Two workers take 45 to 47 µs of CPU for a commit, and Flink at its cheapest 534 to 543. Both shared the machine, and a quieter one once gave 28 and 333. | `270fa685` |
 | `bench/flink/run nexmark`, three times | On six queries, Freshet takes 2.4 to 4.8 times as many events for each CPU second as Flink's better right run. | `270fa685` |
+
+## Many machines
+
+These are single runs of `bench --on` with TLS. The machines were virtual, with 3 to 8 cores. Their speeds differ by a factor of two,
+and some lost 30 to 50% of their time to other guests. A range goes from the best copy of Lumen to the worst. No recomputed answer was wrong.
+
+| Load | Machines | Freshness p99 | Worst | Commit |
+| --- | --- | --- | --- | --- |
+| Lumen, on 14.2 cores | 11 | 162 ms | 0.73 s | `ed8b623a` |
+| Lumen, while a silent machine's nodes are placed elsewhere, after 30 s | 11 | 304 ms | 0.87 s | `ed8b623a` |
+| [1,000 workers](thousand-workers.md) of one core, with 360 heavy views. They formed in 33 s, and 520 held leases. | 99 | **313 to 751 ms** | 1.99 s | `ed8b623a` |
+| [A billion rows](billion-rows.md#with-standbys-and-default-settings), in **491 bytes** of memory a row | 60 | **261 to 587 ms** | 0.99 s | `ed8b623a` |
+| [Ten times Lumen](ten-times-lumen.md#the-third-run-of-ten-copies) for 5 minutes: **385,000** commits a second, on 143 cores\* | 111 | **331 ms to 7.7 s** | **1.7 to 21 s** | `51d10ea3` |
+| The same, while a machine is lost and replaced | 111 | | **1.0 to 30 s** | `51d10ea3` |
+| The same, with a zone cut off | 111 | | **2.7 to 13 s**, and **5.4 to 283 s** for its gateways' clients | `51d10ea3` |
+
+\* The clients' machines could not keep up in six of the copies, and reads queued in all ten. The other four had a p99 of 331 to 449 ms, and a worst of 1.7 to 2.7 s.

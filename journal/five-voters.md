@@ -48,4 +48,4 @@ The question for a quiet machine was which part of `bench --scenario two-voters`
 | ... ten seconds later, while the one disk took up to 0.9 s to sync beside checkpoints | 1.2 s | 2.3 s |
 | ... when each group lost its leader and another voter | 0.33 s | 0.8 s |
 
-The commits of the last three rows are each second's p99. So the loss is cheap. Growing is not, on one machine: all the new voters start, compile and copy beside the load. The full-size run's seconds were not kept, so its 5.4 s are not placed.
+The commits of the last three rows are each second's p99. So the loss is cheap. Growing is not, on one machine: all the new voters start, compile and copy beside the load. The full-size run's seconds were not kept, so its 5.4 s are not placed. [A later run](one-firm-on-machines.md#five-voters) placed them.
