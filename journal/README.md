@@ -135,6 +135,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 
 - [Reading a transaction ahead of its seal](reading-ahead.md)
 - [Pacing a big transaction at its source](pacing-pieces.md)
+- [Why commits queued beside a big statement](big-statements-beside-load.md)
 - [How a job in PostgreSQL keeps pace](keeping-pace.md)
 - [Streaming a big step](streaming-big-steps.md)
 - [A second version of a view, in the store and the mirror](forks-in-the-store.md)
