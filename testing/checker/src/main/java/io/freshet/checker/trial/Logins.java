@@ -92,9 +92,14 @@ final class Logins {
         return users;
     }
 
+    /** While the gateway is down, the answer names it. The right must be gone all the same. */
     private void withdraw(List<String> users, Session through) {
         for (int i = 0; i < users.size(); i++) {
-            through.require(WITHDRAWALS.get(i).formatted(users.get(i), table));
+            String withdrawal = WITHDRAWALS.get(i).formatted(users.get(i), table);
+            Answer answer = through.attempt(withdrawal);
+            if (!answer.isOk() && !(answer.state().equals("40003") && answer.message().contains(gateway.name()))) {
+                throw new Unreached(withdrawal + " got " + answer);
+            }
         }
     }
 
