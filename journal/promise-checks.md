@@ -18,9 +18,60 @@ Names in capitals are [the checker's checks](../testing/checker/README.md#promis
 [trials](../testing/checker/TRIALS.md). A verdict names the latest commit at which any of its evidence was taken, and [the runs](#the-runs) say what ran at each.
 For an open bug, it may be a commit at which the script was listed as open and not run again.
 
-## Release 0.5.0 on a quiet machine
+## Release 0.5.0
 
-The question: do the time limits hold at full size under random faults, and does `TRUE_LAG` fail where no node is starved? A shared machine can't say, so these runs had one of 32 cores to themselves.
+A model that wrote none of the product compared the manual with the list of promises, added P410 to P424, and gave the checker standing clients for the new features.
+
+### On a machine of its own
+
+The question: do the time limits hold at full size under random faults, and does `TRUE_LAG` fail where no node is starved? A shared machine can't say, so these runs had one of 32 cores and 62 GB to themselves.
+
+**A first run**, of `6e2f9cd45`: `--scale 1 --random 600`, with the seed 554133564. It made 41,000 commits a second through 15 faults, of which one was not dealt. The host withheld 0 to 20% of the cores, so it was not quite quiet.
+No answer was wrong in 480,000 sightings. `TRUE_LAG` held in 126,000 reports, with a worst error of 55 ms. **It failed** these:
+
+| fault | miss | what the logs show |
+| --- | --- | --- |
+| `rolling-restart` | A writer waited 3.4 s, and a view 2.1 s. | Five groups were copied to one worker at once, while others deleted their checkpoints. For 5 s every sync on the one disk took 0.3 to 1 s. `7fb5827d7` paces the deletes. |
+| `slow-cpu/controller-leader` | A view was 2.04 s behind. | The lead moved after 1.3 s. The host withheld 20% then. |
+| `kill:gateway` | `freshet status` took 3.2 s. | Nothing. |
+| `empty-disk:controller-leader@replace` | A writer waited 1.09 s. | Its gateway had kept all 12,000 subscribers since the other's kill, and round trips took 0.3 s. Its own refused transactions count as waiting. |
+| None: an ambush that never fell | A writer waited 1.06 s. | All writers stood still twice for 0.4 s, with a sync of 390 ms. |
+| After the last | `KEPT_LOG` lost a stretch of 10 minutes ago. | The machine's 24 GB of disk were full, and replicas then keep less. That also ended the recomputation of Lumen's 600 views, so `LUMEN` is void. |
+
+The nodes wrote 200 MB a second in all. In the warm-up, which is not judged, one of Lumen's subscribers fell 15 s behind while the checker's own were fresh. The cause is not known.
+
+### What nobody else had tried
+
+These shared a machine at a load of 60 to 260, so they judge no time.
+
+| promise | finding | now |
+| --- | --- | --- |
+| P296 | Nine of 14 virtual MySQL columns [took their last writer's settings](../testing/bugs/wrong/virtual-column-takes-its-writers-settings.py). The first fix had listed the expressions that vary. | All are left out since `31a23e416`. Retested. |
+| P178, P423 | A member of `pg_monitor` read a row's key in a sink's `waiting_for` (*monitors*). | Fixed at `66720cf92`. Retested. |
+| P413 | `backup --every` [kept a thread and four files](../testing/bugs/crash/scheduled-backups-keep-threads-and-files.py) for each source and backup. | Fixed at `ded24418c`. Retested. |
+| P415 | With a kept or given secret, an install from a backup served an empty cluster, and Helm waited until its timeout. | Refused since `eb7aab381`. |
+
+| promises | what held |
+| --- | --- |
+| P410 | 35 rollups with keys of 15 types, NULL among them, equal to PostgreSQL's groups through a kill, a restart and a restore |
+| P400 | *expiry-order*: twice a million built-in rows, and 322,000 records, through faults of leaders |
+| P422 | *rival-replacements* twice: 264 confirmed replacements and 1,831 reads |
+| P413, P370, P371 | *scheduled-backups* before and after backups were cut into ranges, and *busy-backups* twice after |
+| P372, P411, P412 | *handovers*: 7,904 rounds. Clients waited 1 s at worst. |
+| P373, P415 | On the chart: an added source through two lost volumes, every pod killed at once, an uninstall and an install with fewer workers, and a restore that was refused over kept volumes |
+| P416, P336 | *starved-gateways*: 17,750 answers and 146 merges. Three earlier tries did not reach their question, and had no wrong answer. Two merged too little, and in one the starved gateway gave `/metrics` status 503. |
+| P365, P261 | *wide-writers* and *table-reads* with tables in files, at `1be7ffb0c` |
+| P93 | Slowed writers went on as soon as their view was dropped, and their timeouts left nothing. In one of two surges nobody was slowed, which is the known issue of a runaway view. |
+
+| build of about | run, untimed and on six shared cores | result |
+| --- | --- | --- |
+| `6e2f9cd45` | `--scale 0 --with kafka,mysql,issuer,bucket`, four faults | Failed `TAKEN_ONCE` twice, by the checker's mistake: a restored cluster follows its servers past the last mark. |
+| `6e2f9cd45` | The same with sinks and tables in files, seed 423368328 | Stopped after 13 faults for a newer build. No wrong answer. It failed `CLEAR_ERRORS` by a race in the new client of pipelines. |
+| `0f72c3339` | `--scale 0`, growing to five voters, then `--random 900`, seed 641750843 | Passed: 14 faults, and 3 that were not dealt. |
+| `66720cf92` | `--scale 0.01 --sinks postgres`, then `--random 600`, seed 450483275 | Passed: 13 faults. Under big transactions some subscriber waited 27 s, while the clients' machine was saturated. |
+| `1be7ffb0c` | Named faults | Stopped at the third: `logins/while-down` took the documented `40003` of a revocation for a failure, and was never dealt. It passes now that it goes on. |
+
+Four of the checker's mutations no longer applied. They and two new ones are caught again. The first new form of `gate` changed nothing, since readers now ask twice whether a replica has come far enough.
 
 ## The features of 0.5.0
 

@@ -84,7 +84,9 @@ for folder, least in backups:
         oracle.execute(statement)
     replayed, shared = version, {table: columns_of(oracle, table) for table in KEYS}
     if version < least or digests(connection, shared) != digests(oracle, shared):
-        problems.append(f"version {version}, after {least}: {digests(connection, shared)}, not {digests(oracle, shared)}")
+        problems.append(
+            f"version {version}, after {least}: {digests(connection, shared)}, not {digests(oracle, shared)}"
+        )
     restored.down()
 print(*problems, sep="\n")
 verdict(not problems, f"{len(backups)} backups among {len(sent)} transactions, {len(problems)} problems")

@@ -97,7 +97,8 @@ final class Logins {
         for (int i = 0; i < users.size(); i++) {
             String withdrawal = WITHDRAWALS.get(i).formatted(users.get(i), table);
             Answer answer = through.attempt(withdrawal);
-            if (!answer.isOk() && !(answer.state().equals("40003") && answer.message().contains(gateway.name()))) {
+            if (!answer.isOk()
+                    && !(answer.state().equals("40003") && answer.message().contains(gateway.name()))) {
                 throw new Unreached(withdrawal + " got " + answer);
             }
         }
