@@ -32,6 +32,9 @@ public final class Housekeeper {
     private long committedNanos;
     private long sealedNanos;
 
+    /** The first entry of the latest transaction that views have computed ahead. */
+    private long prepared;
+
     public Housekeeper(Env env, Storage storage, Supplier<Database> database) {
         this(env, storage, database, () -> true);
     }
@@ -50,8 +53,11 @@ public final class Housekeeper {
     public void onApplied(LogEntry entry) {
         switch (entry) {
             case LogEntry.Commits _ -> committedNanos = env.nanoTime();
-            case LogEntry.Sealing _ -> {
-                sealedNanos = env.nanoTime();
+            case LogEntry.Logged(long start) -> prepared = start;
+            case LogEntry.Sealing seal -> {
+                // Seals of a few thousand rows may come all the time, and no views are switched at them.
+                boolean isSmall = seal instanceof LogEntry.Seal && seal.firstPiece() != prepared;
+                sealedNanos = isSmall ? sealedNanos : env.nanoTime();
                 wake();
             }
             case LogEntry.Index _ -> wake();

@@ -12,6 +12,8 @@ import io.freshet.storage.MapOwner;
 import io.freshet.storage.Spilled;
 import io.freshet.storage.SpillingMap;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -39,6 +41,9 @@ public final class Table implements MapOwner {
     /** Those of them that are known to replace no row. */
     private final Set<SpillingMap> ofNewRows = new HashSet<>();
 
+    /** How far those have been merged that are under way. */
+    private final Map<SpillingMap, Long> mergedUpTo = new HashMap<>(0);
+
     /** They cover the base alone. */
     private final List<ColumnIndex> indexes = new ArrayList<>(0);
 
@@ -50,7 +55,6 @@ public final class Table implements MapOwner {
     private SpillingMap base = new SpillingMap();
     private int expected;
     private long changes;
-    private long mergedUpTo;
     private long rowCount;
     private @Nullable TableDef definition;
     private boolean retired;
@@ -162,11 +166,7 @@ public final class Table implements MapOwner {
             Check.that(Objects.equals(get(key), oldRow), "a change does not start from the stored row in %s", this);
         }
         rowCount += Bundles.count(newRow) - Bundles.count(oldRow);
-        boolean wasInALayer = false;
-        for (RowMap layer : unmerged) {
-            wasInALayer |= layer.remove(key);
-        }
-        writeBase(key, wasInALayer ? base.get(key) : oldRow, newRow);
+        writeBase(key, removeFrom(unmerged, key) ? base.get(key) : oldRow, newRow);
     }
 
     /** The table itself, to be read at once. */
@@ -267,15 +267,7 @@ public final class Table implements MapOwner {
     /** Merges a page of a big transaction, or else adds one to an index. Returns false if nothing was left to do. */
     public boolean tidy() {
         if (!unmerged.isEmpty()) {
-            SpillingMap layer = unmerged.getFirst();
-            Function<Slice, @Nullable Slice> present = ofNewRows.contains(layer) ? _ -> null : replacedInPageOf(layer);
-            mergedUpTo = layer.drainPage(
-                    mergedUpTo, (key, value) -> writeBase(key, present.apply(key), Overlay.rowOf(value)));
-            if (mergedUpTo == RowMapView.END) {
-                ofNewRows.remove(unmerged.removeFirst());
-                layerIndexes.remove(layer);
-                mergedUpTo = 0;
-            }
+            mergePage(Collections.min(unmerged, Comparator.comparingLong(SpillingMap::size)));
             return true;
         }
         for (ColumnIndex index : indexes) {
@@ -293,11 +285,37 @@ public final class Table implements MapOwner {
         return false;
     }
 
+    /** The smallest layer goes first, so that none makes a far bigger one urgent. As in a {@link #write}, its keys leave the older ones. */
+    private void mergePage(SpillingMap layer) {
+        List<SpillingMap> older = unmerged.subList(0, unmerged.indexOf(layer));
+        long from = mergedUpTo.getOrDefault(layer, 0L);
+        Function<Slice, @Nullable Slice> present = ofNewRows.contains(layer) ? _ -> null : replacedInPageOf(layer, from);
+        long end = layer.drainPage(
+                from,
+                (key, value) ->
+                        writeBase(key, removeFrom(older, key) ? base.get(key) : present.apply(key), Overlay.rowOf(value)));
+        mergedUpTo.put(layer, end);
+        if (end == RowMapView.END) {
+            unmerged.remove(layer);
+            ofNewRows.remove(layer);
+            layerIndexes.remove(layer);
+            mergedUpTo.remove(layer);
+        }
+    }
+
+    private static boolean removeFrom(List<SpillingMap> layers, Slice key) {
+        boolean wasInOne = false;
+        for (RowMap layer : layers) {
+            wasInOne |= layer.remove(key);
+        }
+        return wasInOne;
+    }
+
     /** Finds the base's rows for the page that is merged next. */
-    private Function<Slice, @Nullable Slice> replacedInPageOf(SpillingMap layer) {
-        long rows = (long) ((double) layer.size() * RowMapView.END / (double) (RowMapView.END - mergedUpTo));
+    private Function<Slice, @Nullable Slice> replacedInPageOf(SpillingMap layer, long from) {
+        long rows = (long) ((double) layer.size() * RowMapView.END / (double) (RowMapView.END - from));
         long bytes = rows * (base.byteSize() / Math.max(1, base.size()) + 1);
-        return new TableView(List.of(base)).finder(mergedUpTo, layer.pageEnd(mergedUpTo), rows, bytes);
+        return new TableView(List.of(base)).finder(from, layer.pageEnd(from), rows, bytes);
     }
 
     @Override
@@ -342,7 +360,7 @@ public final class Table implements MapOwner {
         ofNewRows.clear();
         layerIndexes.clear();
         unmerged.addAll(newUnmerged);
-        mergedUpTo = 0;
+        mergedUpTo.clear();
         rowCount = rows;
     }
 
