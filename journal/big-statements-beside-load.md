@@ -44,7 +44,7 @@ and the rest piled up behind it for every commit to search. `SourceBenchmark` ha
 | --- | --- |
 | Count only big layers towards urgency | The small ones would still pile up, 400 behind ten million rows. |
 | Apply a small seal as an ordinary commit | It holds the loop for all its rows, and only moves the line. |
-| **Merge the smallest layer first** | Built, and not yet in this tree. Its keys leave the older layers, as those of any write do. A small seal no longer restarts the wait of 2 s either. |
+| **Merge the smallest layer first** | Its keys leave the older layers, as those of any write do. A small seal no longer restarts the wait of 2 s either. |
 
 ## What else the profile showed
 

@@ -289,11 +289,12 @@ public final class Table implements MapOwner {
     private void mergePage(SpillingMap layer) {
         List<SpillingMap> older = unmerged.subList(0, unmerged.indexOf(layer));
         long from = mergedUpTo.getOrDefault(layer, 0L);
-        Function<Slice, @Nullable Slice> present = ofNewRows.contains(layer) ? _ -> null : replacedInPageOf(layer, from);
+        Function<Slice, @Nullable Slice> present =
+                ofNewRows.contains(layer) ? _ -> null : replacedInPageOf(layer, from);
         long end = layer.drainPage(
                 from,
-                (key, value) ->
-                        writeBase(key, removeFrom(older, key) ? base.get(key) : present.apply(key), Overlay.rowOf(value)));
+                (key, value) -> writeBase(
+                        key, removeFrom(older, key) ? base.get(key) : present.apply(key), Overlay.rowOf(value)));
         mergedUpTo.put(layer, end);
         if (end == RowMapView.END) {
             unmerged.remove(layer);

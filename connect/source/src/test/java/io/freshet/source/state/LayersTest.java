@@ -2,9 +2,9 @@ package io.freshet.source.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.expr.SqlType;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
+import io.freshet.expr.SqlType;
 import io.freshet.plan.Padding;
 import io.freshet.source.log.LogEntry;
 import java.util.HashMap;
@@ -47,7 +47,8 @@ class LayersTest {
         for (int round = 0; round < 60; round++) {
             Overlay overlay = new Overlay(false);
             boolean onlyInserts = random.nextInt(3) == 0;
-            for (int id : random.ints(1 << random.nextInt(4, 14), 0, KEYS).distinct().toArray()) {
+            for (int id :
+                    random.ints(1 << random.nextInt(4, 14), 0, KEYS).distinct().toArray()) {
                 boolean exists = rows.containsKey(id);
                 if (!exists || !onlyInserts) {
                     Slice row = exists && random.nextBoolean() ? null : row(id, random.nextInt(VALUES));
