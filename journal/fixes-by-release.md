@@ -5,6 +5,11 @@ The changelog held these lists until 0.5.0, when it had grown to 12,600 words. E
 
 ## 0.5.0
 
+- A commit that a cut had held back in a closed connection could land late. A gateway that was cut off now probes each client before its first commit.
+- Moments of many sources stopped coming when messages were late.
+- These are changed, but their gains were not timed. In a new cluster, views over more than three sources use all shards. A leader keeps the lead while its group grows to five voters.
+  A big change of the catalog is encoded once for all gateways. No node has more threads for its collector than there are cores.
+- A big statement got 25,000 rows a second on a busy source, and now gets a quarter of its time. Commits of a few thousand rows made the merge of a big transaction slow all other commits.
 - Logs waited while a worker on the same disk freed the space of deleted files. It now does that gradually.
 - Links waited for a slow or failing name server, even for a name that had had an address. Commands and agents now follow a moved name within a second.
 - Writers that a view had slowed waited up to 30 s after it had caught up.
