@@ -6,6 +6,7 @@ import io.freshet.runtime.Env;
 import io.freshet.source.Selection;
 import io.freshet.source.SourceReader;
 import io.freshet.source.Weights;
+import io.freshet.source.log.Bundles;
 import io.freshet.source.log.Changes;
 import io.freshet.source.wire.ReadProtocol;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -125,7 +126,7 @@ final class ReplicaStream implements SourceReader.RowStream {
         log.tables().forEach(table -> tables.put(table.id(), table));
         List<SourceReader.LoggedChange> changes = new ArrayList<>();
         for (ReadProtocol.Logged logged : log.transactions()) {
-            Changes.of(logged.changes()).forEach((tableId, _, oldRow, newRow) -> {
+            Bundles.unpack(Changes.of(logged.changes()), (tableId, _, oldRow, newRow) -> {
                 // A table that has been forgotten, or that the catalog never had, takes its changes with it.
                 if (tables.containsKey(tableId)) {
                     changes.add(new SourceReader.LoggedChange(

@@ -7,12 +7,14 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Rows of an append table that are stored as one. Logs, maps, spills and checkpoints then do their work once for a hundred records, and only a
- * {@link Projector} and expiry look inside. A bundle is its header, a byte that counts its rows, and each row as a value of bytes. It is kept
+ * {@link Projector}, expiry and readers of the log look inside. A bundle is its header, a byte that counts its rows, and each row as a value of bytes. It is kept
  * under the key of its first row, and can lose rows but gain none. See journal/append-tables.md.
  */
 public final class Bundles {
@@ -104,6 +106,32 @@ public final class Bundles {
                     .addWord(end);
             Changes.append(changes, tableId, Slice.of(newKey), null, of(staying.subList(start, end)));
         }
+    }
+
+    /** Visits one transaction's changes as those of single rows, without the rows that {@link #shrink} has only moved. Their keys mean nothing. */
+    public static void unpack(Changes changes, Changes.Visitor visitor) {
+        record Row(long tableId, Slice values) {}
+        Map<Row, Integer> leaving = new LinkedHashMap<>();
+        changes.forEach((tableId, key, oldRow, newRow) -> {
+            boolean wasOne = oldRow != null && isOne(oldRow);
+            if (!wasOne && (oldRow != null || newRow == null)) {
+                visitor.visit(tableId, key, oldRow, newRow);
+                return;
+            }
+            rowsOf(oldRow).forEach(row -> leaving.merge(new Row(tableId, row), 1, Integer::sum));
+            for (Slice row : rowsOf(newRow)) {
+                if (leaving.isEmpty() || leaving.getOrDefault(new Row(tableId, row), 0) == 0) {
+                    visitor.visit(tableId, key, null, row);
+                } else {
+                    leaving.merge(new Row(tableId, row), -1, Integer::sum);
+                }
+            }
+        });
+        leaving.forEach((row, count) -> {
+            for (int i = 0; i < count; i++) {
+                visitor.visit(row.tableId(), Slice.EMPTY, row.values(), null);
+            }
+        });
     }
 
     /** Copies changes, with those of one table as bundles. Those must be inserts, under keys that nobody looks up. */

@@ -14,6 +14,7 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -386,6 +387,35 @@ class KafkaSourceTest {
                     .containsExactly("201");
         }
         trial.sql("DROP TABLE aging.past", "DROP SOURCE aging CASCADE");
+    }
+
+    @Test
+    void theChangesOfAnAppendTableAreThoseOfItsRows() throws Exception {
+        trial.createTopic("logged", 1);
+        trial.createSource("logging", "");
+        trial.sql(
+                "CREATE TABLE logging.t (n int, at date) WITH (topic = 'logged')",
+                "CREATE MATERIALIZED VIEW logged AS SELECT count(*) FROM logging.t");
+        assertThat(trial.fresh("logged")).containsExactly("0");
+        // Records that wait together are stored together.
+        List<String> captures = List.of("capture-1", "capture-2", "capture-3");
+        captures.forEach(trial.cluster::kill);
+        for (int n = 0; n < 300; n++) {
+            trial.send("logged", 0, null, "{'n': %d, 'at': '%d-01-01'}".formatted(n / 2, n % 50 == 7 ? 2001 : 3001));
+        }
+        trial.cluster.freshet("up").succeeded();
+        eventually(() -> assertThat(trial.sql("TABLE logged")).containsExactly("300"));
+        trial.sql("ALTER TABLE logging.t SET (expire_by = at, expire_after = '1 day')");
+        eventually(() -> assertThat(trial.sql("TABLE logged")).containsExactly("294"));
+
+        String changes = " FROM freshet.changes('logging', 0, 1000000000) WHERE table_name = 't' AND ";
+        assertThat(trial.sql("SELECT new_row->>'n'" + changes + "new_row IS NOT NULL"))
+                .containsExactlyElementsOf(
+                        IntStream.range(0, 300).mapToObj(n -> "" + n / 2).toList());
+        assertThat(trial.sql("SELECT old_row->>'n'" + changes + "old_row IS NOT NULL"))
+                .containsExactlyInAnyOrder("3", "28", "53", "78", "103", "128");
+        trial.sql("DROP SOURCE logging CASCADE");
+        trial.awaitState("gps", "streaming", "");
     }
 
     @Test
