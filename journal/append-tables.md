@@ -65,3 +65,14 @@ The first run never made up for a stall, since a publisher has only 2 MB in flig
 Its limits were not kept. A piece of 4 MB would hold every other view of the shard up, for long if its rows are on disk, and the tail was hardly better.
 
 Both runs of the group are also filled again whenever the table has grown eightfold, though they have no join to plan. In memory that took 3 s at 15 million rows, with a worst freshness of 243 ms, so it was left.
+
+### Five minutes
+
+One run at `fa0e235e7`, with the segments' ends spread out, took 487,000 events a second, and all 4,748 frontiers were right. **Freshness missed by far,** with a median of 8.6 s and a p99 of 26 s.
+We had hoped that the broker's bursts were most of it, but the worst of the first 20 s was already 9.7 s. So spreading them gained nothing that shows.
+
+The disk took 570 MB a second throughout, while 15 cores were idle. Capture's share had grown to 340, where its log needs 19 for each of five copies. Its RocksDB compactions were among the busiest threads. The stores wrote 123, and the
+lease changed hands nine times in the first 70 s. The cluster and its broker ended with about 55 GB.
+
+What is left to try, in order of bytes: bundles in sealed files that are never compacted or copied into checkpoints; a store that writes its history once; and a publisher that adds up the steps which wait, since any number of them
+change at most 200,000 keys.

@@ -115,5 +115,5 @@ and no truck went back to an earlier position. It took 4.4 cores with its broker
 | controllers | 313, rising to 362 | 1, rising to 9 |
 
 The controllers' rise looks like their log, which had yet to reach its first checkpoint at 64 MB. That was not checked. **The limit of 2 s was missed:** freshness had a median of 0.47 s and a p99 of 26 s.
-The worst of the first four minutes was 55 s, while both runs were being filled again because the table had outgrown their plan, and that of each later four was 3.5 to 15 s. The broker's own acknowledgements
+The worst of the first four minutes was 55 s. Both runs were filled again then, because the table had outgrown their plan. That of each later four was 3.5 to 15 s. The broker's own acknowledgements
 took up to 6.5 s, so much of that is the machine's. No quiet machine has been tried.

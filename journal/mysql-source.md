@@ -104,6 +104,9 @@ So no setting helps a replica that has to queue for cores, and in the benchmark 
 
 Its coordinator was running or queued all the time in both, and each applier for under two thirds. We took that for a coordinator that spins until an applier is free. So the replica now has 16, no log writer threads, and four cores to itself.
 
+With those three together, one run of 25 s at `fa0e235e7` had a median of 95 ms, a p99 of **299 ms** and a worst of 471. That is the target with nothing to spare, and doesn't show it: the driver was 47 ms late at p99, which
+voids the run, and only one view in 20 was checked. The replica took 2.3 cores, and its coordinator now rested for a third of the time. Freshet was not changed for it.
+
 ### Leaving a replica that lags
 
 Not built. A PostgreSQL source doesn't leave a standby for its primary either. Whoever lists a replica wants to spare the primary, and lag comes when that is busiest. A replica near its limit would also be left and

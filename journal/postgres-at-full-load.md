@@ -110,6 +110,9 @@ Two more runs of 20 s on a quiet machine, close to `19c944d9d`, tried giving the
 That was worse, and was dropped. But the holds showed something else. Each rest went by the last hold alone, so any hold of over 33 ms was followed by the longest, of 300 ms, and those gaps are the tail.
 Rests now go by a moving mean of eight. In `HoldTurnsTest`, where every tenth hold takes 60 ms and the others 15, the longest gap falls from 315 ms to under 240, and holds take a tenth of the time.
 
+**No real run has shown a gain.** The only one, at `fa0e235e7`, had a host that withheld 2.2 cores. The servers made 33,786 commits a second, and freshness was 151, 396 and 595 ms. No hold took over 33 ms, so it
+could not have shown one. The driver was 133 ms late at p99. The target of 250 ms stays missed, on a machine that the servers and the driver crowd.
+
 ## Naming the hold sooner
 
 The view said so after 0.8 to 3 s, for two reasons. The controller looked for news at once only when a single source had stalled, and a starved view's sources each go on. And it waited 700 ms, since a lagging standby also makes
