@@ -20,3 +20,4 @@ The logs of the first two runs are gone, so that this was their cause is likely,
 **Rejected.** Lifting the limit at the first idle tick would let every waiting commit in at once, onto a view that has only just caught up.
 
 **Test.** `PaceTest.writersOfWideCommitsGoOnSoonAfterTheViewIsLevel` is that model.
+At `8da82540c`, on a busy machine, *wide-writers* went from the real 0.4.1 forward, back, forward and through the raise. No transaction took over 20 s, which is when it logs one, and 3,132 commits and 17,626 answers showed no problem.
