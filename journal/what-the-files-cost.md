@@ -59,14 +59,14 @@ The gateways hardly changed, so their cores show how slow each host was.
 | commit p99, ms | 36 | 158 | 41 | 24 |
 
 So the first changes gained about 1.2 cores in such a run for no memory, and the rest about 0.4 for 0.9 GB. They were not timed one by one; the figures above for each are from profiles.
-Letting a core's saving buy 3 GB gained 0.1 to 0.2 more for 0.7 GB. **About half a core of the regression is left**, nearly all in the workers' reading and writing of files.
+Letting a core's saving buy 3 GB gained 0.1 to 0.2 more for 0.7 GB. We took half a core of the regression to be left. [Runs in turn with the release](where-the-time-goes.md#after-getting-the-files-cost-back) then showed **0.8 cores**, half of it in the workers.
 
 ## Three failures
 
 Recovery had gone from 3.2 s to 4.6, and the files were the suspect. The threads show another cause. In the 4 s after the lag ends, the holders leap on 6.4 cores, and the standbys take 3.5 more to make the same leaps.
 Standbys [used to linger](waiting-standbys.md) after a burst. `dd4acc0eb` removed that because shadows compute big transactions ahead, but nobody computes a backlog ahead.
 
-With `StandbyPause` put back, the standbys took 0.2 cores in that time, the workers' collectors 0.8 in place of 1.3, and recovery **3.7 s in place of 4.3**. That is one run each on a calm host, both void because the driver was late.
+With `StandbyPause` put back (`319803065`, taken out by `15a9621fe`), the standbys took 0.2 cores in that time, the workers' collectors 0.8 in place of 1.3, and recovery **3.7 s in place of 4.3**. That is one run each on a calm host, both void because the driver was late.
 It is not in the product: it was not tried beside big transactions, and both figures are within the promised 5 s.
 
 ## Deleting files

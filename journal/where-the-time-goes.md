@@ -273,6 +273,30 @@ In `node-loss` the worst second, with a p99 of 474 ms, followed the kill of the 
 
 Lumen was not run on the Helm chart (`testing/kubernetes/run update lose resize --lumen 300`).
 
+## After getting the files' cost back
+
+[Those changes](what-the-files-cost.md) are in `8da82540`. It took turns with release 0.4.1, the release first, by `freshet bench --seconds 30 --check-every 20`. No run was void, and none had a wrong answer or a phantom.
+
+| | `8da82540` | 0.4.1 |
+| --- | --- | --- |
+| The vCPUs waited for the host, s | 10, 1, 3 | 5, 2, 2 |
+| Freshness p99, ms | 93.8, 70.8, 217.1 | 69.7, 87.6, 95.9 |
+| ... of the median second, about | 78, 70, 77 | 68, 71, 70 |
+| Commit p99, ms | 52.7, 22.5, 721.4 | 22.0, 39.8, 52.2 |
+| Cores, all nodes | 12.71, 11.68, 11.87 | 11.07, 11.01, 11.08 |
+| Of those, gateways | 4.76, 4.37, 4.42 | 4.32, 4.26, 4.34 |
+| Workers | 3.29, 3.08, 3.07 | 2.69, 2.67, 2.73 |
+| Sources | 2.02, 1.89, 1.90 | 1.76, 1.79, 1.82 |
+| Replicas | 0.67, 0.60, 0.64 | 0.53, 0.50, 0.43 |
+| Stores | 1.64, 1.45, 1.55 | 1.48, 1.51, 1.48 |
+| The driver, which is not counted | 3.85, 3.59, 3.67 | 3.61, 3.65, 3.65 |
+| Proportional memory, MB | 13,347, 13,449, 13,221 | 21,307, 22,684, 22,671 |
+
+By the medians the new build takes 0.8 cores more than the release, where it took 2.2 more, and 41% less memory.
+
+**The third run's first 12 s were bad, and we don't know why.** Its commits' p99 was 0.7 s while the driver was on time and the host calm. Both builds had their worst seconds early, where commits were slow too, so we suspect the disk. No logs were kept.
+Three runs can't show whether the new build has more such stalls.
+
 ## The instruments
 
 **The old scenarios timed their own driver.** `bulk-update` drew a million rows under the traffic's lock after it had noted the start, and gave them back before it noted the end. It showed 10.7 and 10.5 s for a `COPY` and an `UPDATE`
