@@ -73,3 +73,5 @@ So midnight's shadow works, and its earlier misses were on overloaded machines. 
 `BigTransactionsSimulationTest` passed seeds 1 to 1,000 at `6e2f9cd4`, which switched 9,773 forks, and 330 seeds of its midnight.
 
 `--big-fault standby` had never worked: it sought the standby in a list that has only the holder's workers.
+A run at full size dealt a holder's kill, a cancel, a gateway's kill and a shard leader's kill, and then stopped at that bug, so it has no summary and recomputed nothing.
+Its worst seconds had views 1.2 s behind, and 2.2 s at about the time of the gateway's kill.
