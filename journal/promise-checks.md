@@ -40,6 +40,16 @@ No answer was wrong in 480,000 sightings. `TRUE_LAG` held in 126,000 reports, wi
 
 The nodes wrote 200 MB a second in all. In the warm-up, which is not judged, one of Lumen's subscribers fell 15 s behind while the checker's own were fresh. The cause is not known.
 
+**A second**, of `fa0e235e7` with an unfinished part of `d0ea2dcc4`: `--scale 1 --with issuer --random 600`, with the seed 891951987. The host withheld nothing, and the clients' own files were kept in memory.
+It made 39,700 commits a second through 23 faults, and two more were not dealt. No answer was wrong in 1.2 million checks of `EXACT`, or in Lumen's 600 views. The worst error of 125,000 reported lags was 19 ms. **It failed** two limits:
+
+| fault | miss | what the logs show |
+| --- | --- | --- |
+| `resize/shards` | Some of Lumen's subscribers waited 3.5 s. | Two fills of 94 views had begun 4 s before. The checker's own subscribers, on both gateways, never paused for over 0.42 s. So it was the gateways' delivery or the load's own process, and the logs don't say which. |
+| `empty-disk:source-leader` | One writer waited 1.38 s. | The new leader of `shipments` came after 0.16 s, and most writers were back within 0.9 s. For 2 s after that, commits took about half a second. |
+
+In the other faults with limits, views were 1.1 s behind at worst, and writers waited 0.99 s.
+
 ### What nobody else had tried
 
 These shared a machine at a load of 60 to 260, so they judge no time.
