@@ -46,6 +46,10 @@ and the rest piled up behind it for every commit to search. `SourceBenchmark` ha
 | Apply a small seal as an ordinary commit | It holds the loop for all its rows, and only moves the line. |
 | **Merge the smallest layer first** | Its keys leave the older layers, as those of any write do. A small seal no longer restarts the wait of 2 s either. |
 
+With that, at `15a9621f` and with no profiler, the `COPY` of ten million was acknowledged after 93.2 s. Freshness was 902 and 874 ms, reads 490 and 487, and ten statements 861.
+**Lumen's commits took 1,465 and 369 ms**, against 3,415 and 5,393. Only the second figure is this change's doing. The run ends 15 s after the seal, long before the merge does.
+A million rows have not been timed with it: one run was made, and our script lost its output.
+
 ## What else the profile showed
 
 - **The machine is full.** While pieces are logged, 4 to 7 cores are idle, against 9 before, and the median freshness triples. The shadows take 2 to 5 cores, and the workers' collectors 1 more. No one stage stands out.
