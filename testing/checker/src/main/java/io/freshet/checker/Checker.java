@@ -220,6 +220,9 @@ public final class Checker implements Callable<Integer> {
             setting.sinks().start(sinkKinds, audit.context());
             if (inspector.awaitWhole() && warmUp(audit) && setting.sinks().awaitCurrent(audit.context())) {
                 verdict.announce("warm");
+                if (lumen != null) {
+                    lumen.endWarmUp();
+                }
                 play(programme, setting, inspector, new Director(inspector, audit, setting, !isUntimed));
                 while (stopFile != null && !Files.exists(stopFile)) {
                     Pause.seconds(1);

@@ -59,6 +59,11 @@ public final class LumenLoad implements AutoCloseable {
         lumen.start(random, Duration.ofSeconds(1), out);
     }
 
+    /** Only from now on do its subscribers leave a silent gateway, and are some of its reads kept to be recomputed. */
+    public void endWarmUp() {
+        lumen.run().meters().window().open();
+    }
+
     /** Says that a position is one of the checker's own commits. */
     public void ignore(String source, long position) {
         lumen.writers().ignore(Source.valueOf(source.toUpperCase(Locale.ROOT)), position);
