@@ -50,6 +50,23 @@ It made 39,700 commits a second through 23 faults, and two more were not dealt. 
 
 In the other faults with limits, views were 1.1 s behind at worst, and writers waited 0.99 s.
 
+### The final code
+
+All are of `8da82540c`. The first three ran side by side on that machine, each on cores of its own and with `--random 1020` after its named faults.
+
+| run | seed | result |
+| --- | --- | --- |
+| `--untimed --scale 0.1 --with kafka,mysql,issuer,bucket --sinks postgres,kafka --gateways 3` | 471821273 | Passed: 41 faults, and 2 not dealt. 3.6 million checks of `EXACT`, Lumen's 600 views, and restores from a bucket and a folder. |
+| `--untimed --scale 0 --with kafka,mysql,issuer` with tables in files, grown to five voters and a fourth source | 438826744 | Passed: 30 faults and trials, and 1 not dealt. 2.5 million checks of `EXACT`. |
+| `--postgres --hold`, with times | 824634922 | **No verdict.** Nothing was broken in 56 faults and 590,000 sightings, and 2 were not dealt. But its last step asked `freshet.changes` for 20 minutes, of which 15 are kept, so that comparison never ran. |
+| `--untimed --scale 0.02 pause:gateway isolate:gateway` | 164194957 | Passed. Clients were current after 2.0 and 2.2 s. |
+
+The first two made 437,000 checks of `TAKEN_ONCE`, 366,000 of `LIVE`, 290,000 of `IN_ORDER`, 233,000 of `EXPIRED_ONCE` and 74,000 of `EVERY_STEP`. They judged no time, but two of theirs were over a limit:
+views were 4.4 s behind in `grow/voters`, where P352 says 2, and 2.3 s in `empty-disk:capture`. That cluster had nine cores.
+
+In the first, Lumen's subscribers stayed on a paused gateway for all its 40 s. That was the checker's fault. They mind silence only once the benchmark's window is open, and the checker never opened it.
+It does now, which also has some of Lumen's reads recomputed. The last run of the table and those below have that change.
+
 ### What nobody else had tried
 
 These shared a machine at a load of 60 to 260, so they judge no time.
