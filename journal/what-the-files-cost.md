@@ -81,6 +81,21 @@ A rolling restart at full load once stalled every log's sync for 0.3 to 1 s, for
 
 So a worker's big files now lose their names at once, but stay open until one thread closes them in turn. That restart was not run again, so that deleting caused its stall is our reading of its logs.
 
+## Losing nodes
+
+`bench --scenario node-loss --check-every 20`, in turn on a calm machine of 32 cores. No answer was wrong.
+
+| | `8da82540` | `1f468dc9` |
+| --- | --- | --- |
+| Freshness p99, ms | 108, 95, 103 | 97, 95, 103 |
+| Worst freshness, ms | 470, 273, 394 | 696, 261, 583 |
+| Commit p99, ms | 663, 596, 671 | 32, 64, 296 |
+| Worst commit, s | 2.3, 2.3, 2.2 | 2.3, 2.2, 2.3 |
+| Cores | 13.2, 13.1, 13.1 | 12.2, 12.5, 12.0 |
+
+Views are as fresh as before, but **commits queue for longer**. We did not trace which kill does it. We suspect the new primary, whose tables are still in files, as [on real machines](one-firm-on-machines.md#a-new-primary-that-hardly-committed).
+At `2487fb25` the worst freshness was 0.8 s, and 3.0 s for a killed gateway's own subscribers. Those subscribers' wait was not read from these runs.
+
 ## What was not taken
 
 | option | why |
