@@ -67,6 +67,14 @@ views were 4.4 s behind in `grow/voters`, where P352 says 2, and 2.3 s in `empty
 In the first, Lumen's subscribers stayed on a paused gateway for all its 40 s. That was the checker's fault. They mind silence only once the benchmark's window is open, and the checker never opened it.
 It does now, which also has some of Lumen's reads recomputed. The last run of the table and those below have that change.
 
+**At full size**, alone on the machine and with times: `--scale 1 --with issuer --random 600`, with the seed 21817269. The host withheld nothing. It made 39,650 commits a second through 27 faults, a backup and a restore among them, and one more was not dealt.
+No answer was wrong in 1.3 million checks of `EXACT` and 164,000 of `LUMEN`, whose recomputation now takes eight minutes. `TRUE_LAG` held. In single faults, views were 0.8 s behind at worst.
+
+**It failed** `WRITES_RESUME` once. In `pause:source-leader` of `shipments`, a writer waited 1,065 ms. The new leader came after 0.46 s, and the others' next commits were acknowledged after 0.85 to 1 s.
+So P41 is **broken** at full load in both runs, each time for the busiest source. P63 held, but P37 did not while a shard drained.
+
+No run at full size drew `rolling-restart` after deletes were paced, or `zombie`, `partition` or `three-failures`. No run judged times with Kafka, MySQL, sinks or five voters, or was long enough for `LEVEL`.
+
 ### What nobody else had tried
 
 These shared a machine at a load of 60 to 260, so they judge no time.
