@@ -1,0 +1,119 @@
+"""Commits that a listed replica's filter drops are lost for good, in silence: Freshet sees a new filter too late, and a rewrite never.
+
+Promise: "Each logged transaction of a MySQL source appears whole and exactly once" (P292). A replica needs "no filters", and
+  "CREATE SOURCE names every setting and right that is missing" (P297).
+Steps: Freshet reads a replica. Stop its applier, insert a row on the primary, and start the applier again. The control sets no filter in
+  between. Then do so with REPLICATE_IGNORE_TABLE, as MySQL's manual says to change a filter. Last, make a source whose replica has
+  REPLICATE_REWRITE_DB, and insert a row.
+Expected: every row, since Freshet leaves such a replica; or a refusal, or a stop.
+Got: with the ignored table, Freshet moved to the primary within a second or two, and never had the row. With the rewrite, CREATE SOURCE
+  took the replica, and fresh reads lacked every later row. Both sources said "streaming".
+Cause (read): a replica logs a filtered transaction as an empty one with its GTID, so it counts as taken. Lookout.review reads the
+  settings once a second, and Route.require then only moves on, without doubting what came since the last good review.
+  Settings.hasFilters reads six fields of SHOW REPLICA STATUS, and Replicate_Rewrite_DB is not among them.
+"""
+
+import os
+import subprocess
+import time
+
+from harness import PORT, SCRATCH, Cluster, _cleanups, attempt, until, verdict
+from mysqls import Session
+
+
+class Server:
+    """One of several. The first has Freshet's user, and the others replicate it."""
+
+    def __init__(self, number, *options, source=None, version=8):
+        self.port, self.dir = PORT + 1040 + number, SCRATCH / f"mysql-{number}"
+        self.url = f"mysql://freshet:secret@127.0.0.1:{self.port}/shop?sslmode=verify-ca&sslrootcert={self.dir}/ca.pem"
+        self.command = [
+            os.environ[f"FRESHET_MYSQLD_{version}"],
+            "--no-defaults",
+            "--user=root",
+            f"--datadir={self.dir}",
+        ]
+        subprocess.run([*self.command, "--initialize-insecure"], check=True, capture_output=True)
+        self.command += f"--bind-address=127.0.0.1 --port={self.port} --server-id={self.port} --socket=".split()
+        self.command += ["--mysqlx=OFF", "--gtid-mode=ON", "--enforce-gtid-consistency=ON", *options]
+        self.start()
+        if source:
+            self.rows(
+                "SET PERSIST read_only = ON",
+                f"CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = {source.port}, SOURCE_USER = 'root',"
+                " SOURCE_AUTO_POSITION = 1",
+                "START REPLICA",
+            )
+        else:
+            self.rows(
+                "CREATE DATABASE shop",
+                "CREATE USER freshet IDENTIFIED BY 'secret'",
+                "GRANT REPLICATION SLAVE, REPLICATION CLIENT ON *.* TO freshet",
+                "GRANT SELECT ON shop.* TO freshet",
+            )
+
+    def start(self):
+        self.process = subprocess.Popen(self.command, stderr=subprocess.DEVNULL)
+        _cleanups.append(self.process.kill)
+        assert until(lambda: self.try_rows("SELECT 1"), 120), "MySQL did not start"
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
+
+    def rows(self, *statements):
+        return Session(self.port).rows(*statements)
+
+    def try_rows(self, *statements):
+        try:
+            return self.rows(*statements)
+        except OSError:
+            return None
+
+    def catch_up(self, other):
+        ((executed,),) = other.rows("SELECT @@global.gtid_executed")
+        assert self.rows(f"SELECT WAIT_FOR_EXECUTED_GTID_SET('{executed}', 60)") == [("0",)], "it did not catch up"
+
+
+primary = Server(0)
+replica = Server(1, source=primary)
+primary.rows("CREATE TABLE shop.t (id int PRIMARY KEY)", "CREATE DATABASE copy", "CREATE TABLE copy.t LIKE shop.t")
+replica.catch_up(primary)
+db = Cluster("--sources", "").connect(options="-c statement_timeout=20s", prepare_threshold=None)
+SERVERS = f"(primary '{primary.url}', replicas '{replica.url}')"
+
+
+def lacks(source, row):
+    time.sleep(4)
+    return not until(lambda: attempt(db, f"SELECT id FROM {source}.t WHERE id = {row}") != [], 15)
+
+
+def insert_around(row, *statements):
+    replica.rows("STOP REPLICA SQL_THREAD")
+    primary.rows(f"INSERT INTO shop.t VALUES ({row})")
+    time.sleep(1)
+    replica.rows(*statements, "START REPLICA SQL_THREAD")
+
+
+db.execute(f"CREATE SOURCE a FROM MYSQL {SERVERS}")
+assert until(
+    lambda: (
+        attempt(db, "SELECT state, decoding_server FROM freshet.sources")
+        == [("streaming", f"127.0.0.1:{replica.port}")]
+    ),
+    60,
+)
+insert_around(1)
+assert not lacks("a", 1), "the control lost its row"
+insert_around(2, "CHANGE REPLICATION FILTER REPLICATE_IGNORE_TABLE = (shop.t)")
+lost = ["an ignored table"] if lacks("a", 2) else []
+
+insert_around(3, "CHANGE REPLICATION FILTER REPLICATE_IGNORE_TABLE = (), REPLICATE_REWRITE_DB = ((shop, copy))")
+replica.catch_up(primary)
+if not attempt(db, f"CREATE SOURCE b FROM MYSQL {SERVERS}"):
+    assert until(lambda: isinstance(attempt(db, "TABLE b.t"), list), 60)
+    primary.rows("INSERT INTO shop.t VALUES (4)")
+    lost += ["a rewrite"] if lacks("b", 4) else []
+verdict(
+    not lost, f"rows are lost under {lost}: {attempt(db, 'SELECT name, state, decoding_server FROM freshet.sources')}"
+)
