@@ -1,4 +1,4 @@
-# In an unpacked release: docker build --file deploy/Dockerfile --tag freshet:0.5.0 .
+# In an unpacked release: docker build --file deploy/Dockerfile --tag freshet:0.5.1 .
 FROM eclipse-temurin:25-jre
 COPY freshet LICENSE /opt/freshet/
 COPY scripts/tools.sh /opt/freshet/scripts/

@@ -5,7 +5,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.freshet</groupId>
   <artifactId>freshet-flink-comparison</artifactId>
-  <version>0.5.0</version>
+  <version>0.5.1</version>
 
   <properties>
     <flink.version>2.3.0</flink.version>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.freshet</groupId>
     <artifactId>freshet</artifactId>
-    <version>0.5.0</version>
+    <version>0.5.1</version>
     <relativePath>../..</relativePath>
   </parent>
   <artifactId>freshet-gateway</artifactId>

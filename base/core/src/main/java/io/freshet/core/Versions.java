@@ -8,7 +8,7 @@ public record Versions(int oldest, int newest) {
     /** That of a cluster whose file names none. The numbers go on from the folder formats of the releases before. */
     public static final int FIRST = 5;
 
-    public static final Versions OF_THIS_BUILD = new Versions(6, 7);
+    public static final Versions OF_THIS_BUILD = new Versions(7, 8);
 
     public boolean include(int version) {
         return oldest <= version && version <= newest;

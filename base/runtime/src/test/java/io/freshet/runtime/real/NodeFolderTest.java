@@ -47,10 +47,10 @@ class NodeFolderTest {
 
     @ParameterizedTest
     @CsvSource({
-        "SOURCE, format-4, format-6",
-        "CONTROLLER, format-4, format-6-from-4",
-        "CONTROLLER, format-5, format-6",
-        "CONTROLLER, format-5-from-3, format-6-from-3"
+        "SOURCE, format-4, format-7",
+        "CONTROLLER, format-4, format-7-from-4",
+        "CONTROLLER, format-5, format-7",
+        "CONTROLLER, format-5-from-3, format-7-from-3"
     })
     void aFolderOfFormat4Or5IsConvertedWithNothingToRebuildAndRaisesNoVersion(Role role, String found, String stamp)
             throws IOException {

@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @Timeout(300)
 @ParameterizedClass
-@ValueSource(ints = {2, 3, 4, 5, 6})
+@ValueSource(ints = {2, 3, 4, 5, 6, 7})
 class KeptFolderTest {
     private static final String KINDS = """
             1|é|-12.34|0.1|t|2024-02-29|2024-02-29 01:02:03.5+00|1 mon 2 days|00000000-0000-0001-0000-000000000002|\\x00ff|{"a": [1, null]}|{x,NULL}|7

@@ -80,29 +80,29 @@ class UpgradeTest {
         install(next, MACHINES.subList(0, 2));
         assertThat(restart(next).failed()).contains("came back as", "install the same release");
         assertThat(run(Program.ROOT, "versions").succeeded())
-                .contains("at version 7", "speaks versions 6 to 7:", "speaks versions 7 to 8:");
+                .contains("at version 8", "speaks versions 7 to 8:", "speaks versions 8 to 9:");
         assertThat(run(next, "versions", "--raise").failed()).contains("was not raised");
         install(Program.ROOT, MACHINES.subList(0, 2));
         restart(Program.ROOT).succeeded();
-        assertThat(run(Program.ROOT, "versions").succeeded()).doesNotContain("7 to 8");
+        assertThat(run(Program.ROOT, "versions").succeeded()).doesNotContain("8 to 9");
 
         install(next, MACHINES);
         run(next, "restart", "--keep-version").succeeded();
         watch(new View("late", VIEWS.getLast().key, VIEWS.getLast().before, VIEWS.getLast().after));
-        assertThat(stamped(7)).isEqualTo(config.nodes().size());
+        assertThat(stamped(8)).isEqualTo(config.nodes().size());
         awaitSubscribers();
         subscribers.forEach(
                 (view, subscriber) -> assertThat(subscriber.states()).allMatch(rows -> means(rows, view.before)));
 
         killEveryNodeAtTheRaise();
-        assertThat(run(next, "versions", "--raise").succeeded()).contains("at version 8");
+        assertThat(run(next, "versions", "--raise").succeeded()).contains("at version 9");
         TestCluster.await(
-                "every folder is stamped", () -> stamped(8) == config.nodes().size());
+                "every folder is stamped", () -> stamped(9) == config.nodes().size());
         awaitSubscribers();
         subscribers.forEach(UpgradeTest::assertSwitchedOnce);
         assertThat(gatewayLogs()).contains("computing view").doesNotContain("view plain again", "view paris again");
 
-        assertThat(restart(Program.ROOT).failed()).contains("the cluster is at version 8");
+        assertThat(restart(Program.ROOT).failed()).contains("the cluster is at version 9");
         link(Program.ROOT, MACHINES.getFirst());
         TestCluster.await(
                 "the agent refuses to go back",
@@ -156,7 +156,7 @@ class UpgradeTest {
                     .orElseThrow());
         }
         CompletableFuture<Program.Result> raise = CompletableFuture.supplyAsync(() -> run(next, "versions", "--raise"));
-        while (stamped(8) == 0 && !raise.isDone()) {
+        while (stamped(9) == 0 && !raise.isDone()) {
             LockSupport.parkNanos(100_000);
         }
         nodes.forEach(ProcessHandle::destroyForcibly);
