@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param seq its place in the log, from 1. A view's version is the {@code seq} of the moment that it reflects. A view
  *     steps only through the moments that serve its sources, so its versions have gaps.
- * @param timeMicros microseconds since 1970. From version 7 it follows clocks that are set far back, and is then behind its position in the frontier.
+ * @param timeMicros microseconds since 1970. It follows clocks that are set far back, and is then behind its position in the frontier.
  * @param tickMicros when it was taken, on the controller's monotonic clock. Only lag is measured with it.
  * @param frontier the positions
  * @param namesVersion the last version of the catalog before it in which a name came to stand for other rows; null if none has

@@ -1,7 +1,6 @@
 package io.freshet.source;
 
 import io.freshet.catalog.ExpiryRule;
-import io.freshet.core.codec.Since;
 import java.util.List;
 
 /**
@@ -10,5 +9,4 @@ import java.util.List;
  * @param rules all of the source's, as the catalog had them
  * @param unixMicros the cluster's time, which no single machine's clock can put forward
  */
-@Since(7)
 public record ExpiryOrder(List<ExpiryRule> rules, long unixMicros) {}

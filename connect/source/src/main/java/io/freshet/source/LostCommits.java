@@ -19,7 +19,7 @@ public final class LostCommits {
      */
     public record LossAccepted(boolean wasAny, @Nullable SqlError refusal) {}
 
-    /** The callback runs once, with nothing if no primary has answered in time. It needs cluster version 7. */
+    /** The callback runs once, with nothing if no primary has answered in time.  */
     public static void accept(Env env, String source, Consumer<Optional<LossAccepted>> callback) {
         var _ = new LossAcceptance(env, source, callback);
     }

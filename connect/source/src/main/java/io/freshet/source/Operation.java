@@ -88,7 +88,7 @@ public sealed interface Operation {
 
     /**
      * Stands for a read of a whole table as it was at a position, and costs nothing for its rows. It fails with 40001, now or at
-     * any later call, once another transaction may have changed the table since. It needs cluster version 7.
+     * any later call, once another transaction may have changed the table since.
      */
     record Unchanged(TableDef table, long since) implements Operation {}
 

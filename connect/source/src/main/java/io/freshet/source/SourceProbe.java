@@ -1,7 +1,6 @@
 package io.freshet.source;
 
 import io.freshet.consensus.Bookmark;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
@@ -197,7 +196,6 @@ public interface SourceProbe {
 
         /** As {@link Stood}, and this is the position, whatever round one gave. */
         @Tag(5)
-        @Since(7)
         record StoodAt(long position) implements Verdict {}
 
         static Verdict of(boolean stood) {

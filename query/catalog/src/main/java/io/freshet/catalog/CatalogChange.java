@@ -3,7 +3,6 @@ package io.freshet.catalog;
 import io.freshet.catalog.access.RoleChange;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlError;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.TableDef;
 import java.util.List;
@@ -22,7 +21,6 @@ public sealed interface CatalogChange permits Premise, CatalogChange.Step {
 
     /** Adds a built-in source, whose nodes have joined the cluster. */
     @Tag(200)
-    @Since(7)
     record CreateBuiltIn(String name) implements Step {}
 
     /** Makes this the definition of the source with its id. */
@@ -128,12 +126,10 @@ public sealed interface CatalogChange permits Premise, CatalogChange.Step {
 
     /** Has the view that the next change drops {@link KeptViews kept}, if it can be. */
     @Tag(131)
-    @Since(7)
     record KeepDropped(long object) implements Step {}
 
     /** Forgets the views that have been kept since this version of the catalog. */
     @Tag(132)
-    @Since(7)
     record ForgetKept(long droppedIn) implements Step {}
 
     @Tag(65)

@@ -1,7 +1,6 @@
 package io.freshet.catalog;
 
 import io.freshet.catalog.access.RoleDef;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.TableDef;
 
@@ -79,22 +78,16 @@ public sealed interface CatalogEntry
         @Tag(32)
         RENOUNCED,
         @Tag(70)
-        @Since(7)
         ERAS,
         @Tag(71)
-        @Since(7)
         MADE_IN,
         @Tag(72)
-        @Since(7)
         MADE_AGAIN,
         @Tag(200)
-        @Since(7)
         EXPIRY,
         @Tag(201)
-        @Since(7)
         ROLLUP,
         @Tag(250)
-        @Since(7)
         BACKUPS,
         @Tag(33)
         CONTESTED,
@@ -103,10 +96,8 @@ public sealed interface CatalogEntry
         @Tag(50)
         SINK,
         @Tag(60)
-        @Since(7)
         KEPT,
         @Tag(61)
-        @Since(7)
         SWAPPED_INPUT,
         @Tag(51)
         UNFINISHED_RUN
@@ -221,7 +212,6 @@ public sealed interface CatalogEntry
     }
 
     @Tag(60)
-    @Since(7)
     record Kept(KeptView view) implements CatalogEntry {
         @Override
         public Key key() {

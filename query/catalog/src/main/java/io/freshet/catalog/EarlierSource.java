@@ -1,6 +1,5 @@
 package io.freshet.catalog;
 
-import io.freshet.core.Check;
 import io.freshet.core.codec.EarlierForm;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,17 +15,6 @@ record EarlierSource(
         long resyncs,
         @Nullable Boolean held)
         implements EarlierForm<SourceDef> {
-    EarlierSource(SourceDef source) {
-        this(
-                source.id(),
-                source.name(),
-                source.servers(),
-                source.text("publication").orElseThrow(),
-                source.describedAt(),
-                source.resyncs(),
-                source.held() ? true : null);
-        Check.that(converted().equals(source), "source %s has another kind, or other options", name);
-    }
 
     @Override
     public SourceDef converted() {

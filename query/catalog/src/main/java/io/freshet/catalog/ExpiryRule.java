@@ -1,6 +1,5 @@
 package io.freshet.catalog;
 
-import io.freshet.core.codec.Since;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.SqlType;
@@ -19,7 +18,6 @@ import java.util.stream.Stream;
  *
  * @param rollups what takes those rows' totals, in the commit that deletes them
  */
-@Since(7)
 public record ExpiryRule(TableDef table, Property.Expiry expiry, List<Totals> rollups) {
     /** A rollup, with its table. */
     public record Totals(TableDef table, Property.Rollup rollup) {}

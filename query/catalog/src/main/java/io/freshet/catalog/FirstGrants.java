@@ -1,7 +1,6 @@
 package io.freshet.catalog;
 
 import io.freshet.catalog.access.RoleChange;
-import io.freshet.core.ClusterVersion;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
 import java.util.ArrayList;
@@ -120,7 +119,7 @@ final class FirstGrants {
                                         .getOrDefault(catalog.relationOf(table), List.of())
                                         .containsAll(grant.privileges())))
                         .toList(),
-                ClusterVersion.spoken() >= 7 ? table.name() : null);
+                table.name());
     }
 
     /** Among the first tables of another database, any may be the one that departed. */

@@ -1,6 +1,5 @@
 package io.freshet.catalog;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.Hashing;
 import io.freshet.plan.TableDef;
@@ -47,9 +46,7 @@ final class FormerNames {
             divide(view);
         } else if (isMadeAgain) {
             catalog.set(new Property.Passing(view, catalog.version()));
-            if (ClusterVersion.spoken() >= 7) {
-                catalog.set(new Property.MadeAgain(view, null));
-            }
+            catalog.set(new Property.MadeAgain(view, null));
         }
     }
 

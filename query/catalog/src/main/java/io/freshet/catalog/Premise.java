@@ -1,7 +1,6 @@
 package io.freshet.catalog;
 
 import io.freshet.catalog.access.Need;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import java.util.List;
 import java.util.Map;
@@ -231,7 +230,6 @@ public sealed interface Premise extends CatalogChange
 
     /** This definition of a dropped view is there to be adopted. */
     @Tag(130)
-    @Since(7)
     record IsKept(long object, long definition, String subject) implements Premise {
         public static IsKept of(KeptView kept) {
             return new IsKept(kept.object(), kept.definition(), kept.name().toString());

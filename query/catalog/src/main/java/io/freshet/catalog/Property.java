@@ -108,7 +108,6 @@ public sealed interface Property extends CatalogEntry {
      * @param after an interval
      */
     @Tag(200)
-    @Since(7)
     record Expiry(long object, int column, Datum after) implements Property {
         public static final String BY = "expire_by";
         public static final String AFTER = "expire_after";
@@ -143,7 +142,6 @@ public sealed interface Property extends CatalogEntry {
      * @param timeZone what that was read in, if it matters
      */
     @Tag(201)
-    @Since(7)
     record Rollup(
             long object,
             long from,
@@ -304,7 +302,6 @@ public sealed interface Property extends CatalogEntry {
      * @param ended the oldest first
      */
     @Tag(140)
-    @Since(7)
     record Eras(List<Era> ended, long current) implements Property {
         private static final Eras FIRST = new Eras(List.of(), 0);
         private static final int KEPT = 32;
@@ -350,7 +347,6 @@ public sealed interface Property extends CatalogEntry {
      * @param heads where the sources stood then. The log fills it in.
      */
     @Tag(142)
-    @Since(7)
     record MadeAgain(long object, @Nullable Frontier heads) implements Property {
         public static Optional<MadeAgain> of(long relation, Catalog catalog) {
             return Optional.ofNullable((MadeAgain) catalog.property(Kind.MADE_AGAIN, relation, ""));
@@ -364,7 +360,6 @@ public sealed interface Property extends CatalogEntry {
 
     /** The {@linkplain Eras era} in which a materialized view was made, unless that is the first. */
     @Tag(141)
-    @Since(7)
     record MadeIn(long object, long era) implements Property {
         public static long eraOf(long relation, Catalog catalog) {
             return catalog.property(Kind.MADE_IN, relation, "") instanceof MadeIn made ? made.era : 0;
@@ -459,7 +454,6 @@ public sealed interface Property extends CatalogEntry {
      * @param isSure whether it was made before that swap, and so not on the view that it reads
      */
     @Tag(130)
-    @Since(7)
     record SwappedInput(long object, long input, long other, boolean isSure) implements Property {
         @Override
         public Key key() {
@@ -501,7 +495,7 @@ public sealed interface Property extends CatalogEntry {
             String database,
             long oid,
             List<RoleChange.SetPrivileges> lacked,
-            @Since(7) @Nullable String name)
+            @Nullable String name)
             implements Property {
         @Override
         public Key key() {

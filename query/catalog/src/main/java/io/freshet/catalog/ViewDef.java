@@ -8,7 +8,6 @@ import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.core.Tombstones;
 import io.freshet.core.Versions;
-import io.freshet.core.codec.Since;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
@@ -62,7 +61,7 @@ public record ViewDef(
         @Nullable Long writtenAt,
         @Nullable QualifiedName called,
         @Nullable Wording wording,
-        @Since(7) @Nullable Boolean needsConsent) {
+        @Nullable Boolean needsConsent) {
 
     /** Lower ids are kept for what is built in. */
     private static final long DERIVED_ID_BIT = 1L << 62;

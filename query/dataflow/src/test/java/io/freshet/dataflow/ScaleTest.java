@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.catalog.ViewDef;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.core.Versions;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.expr.value.Times;
@@ -389,25 +387,16 @@ class ScaleTest {
         assertThat(contents.errorCounts(view).values()).containsExactly(3L);
     }
 
-    /** Release 0.4.1 may be computing the same definition, and has the limit. */
-    @ParameterizedTest
-    @CsvSource({"6, 54000", "7, 100009"})
-    void aRecursionThatOnlyCopiesLosesItsLimitOfRoundsOnlyIfItWasPlannedAfterTheRaise(int version, String outcome) {
-        ViewDef view;
-        try {
-            ClusterVersion.startAtOldest();
-            ClusterVersion.raiseTo(version);
-            view = schema.view("v", """
+    @Test
+    void aRecursionThatOnlyCopiesHasNoLimitOfRounds() {
+        ViewDef view = schema.view("v", """
             WITH RECURSIVE seen (id) AS (SELECT id FROM s.big WHERE id = 1 UNION SELECT b.id FROM s.big b JOIN seen ON b.k = seen.id)
             SELECT count(*) FROM seen""");
-        } finally {
-            ClusterVersion.raiseTo(Versions.OF_THIS_BUILD.newest());
-        }
         Ranges ranges = start(view, 1, Long.MAX_VALUE);
         ranges.feed(big, rows(ROWS + 10, id -> id - 1));
         ranges.completeStep(contents);
 
-        assertThat(contents.lines(view)).containsExactly(outcome);
+        assertThat(contents.lines(view)).containsExactly("100009");
     }
 
     @Test

@@ -2,7 +2,6 @@ package io.freshet.expr;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 
 /**
@@ -37,7 +36,6 @@ public record Collation(String name, Order order, Letters letters, boolean deter
         @Tag(7)
         CONFLICT,
         /** One of MySQL's that gives each character weights of its own. */
-        @Since(7)
         @Tag(190)
         MYSQL
     }

@@ -4,7 +4,6 @@ import io.freshet.catalog.Catalog;
 import io.freshet.catalog.CatalogChange;
 import io.freshet.catalog.Property.Spared;
 import io.freshet.catalog.SparedMarks;
-import io.freshet.core.ClusterVersion;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -13,8 +12,7 @@ public final class EarlierSwaps {
     private EarlierSwaps() {}
 
     public static boolean areDueIn(Catalog catalog) {
-        return ClusterVersion.spoken() >= 7
-                && catalog.properties(Spared.class).findAny().isPresent();
+        return catalog.properties(Spared.class).findAny().isPresent();
     }
 
     public static List<CatalogChange> conversion(Catalog catalog) {

@@ -1,6 +1,5 @@
 package io.freshet.plan;
 
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
@@ -314,7 +313,7 @@ public sealed interface Plan {
             boolean distinct,
             @Nullable Long rounds,
             @Nullable Expr wanted,
-            @Since(7) @Nullable Boolean finite)
+            @Nullable Boolean finite)
             implements Plan {
         public static final long ALL_ROUNDS = Long.MAX_VALUE;
 

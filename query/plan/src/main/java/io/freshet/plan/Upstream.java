@@ -1,7 +1,6 @@
 package io.freshet.plan;
 
 import io.freshet.core.Hashing;
-import io.freshet.core.codec.Since;
 import io.freshet.expr.Collation;
 import java.util.Collections;
 import java.util.List;
@@ -46,7 +45,7 @@ public record Upstream(
         @Nullable Original original,
         @Nullable Long namesake,
         @Nullable List<Long> earlierNamesakes,
-        @Since(7) @Nullable Declaration declaration) {
+        @Nullable Declaration declaration) {
     public static final long COPYING = Long.MAX_VALUE;
 
     /**

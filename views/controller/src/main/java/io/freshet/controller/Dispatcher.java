@@ -11,7 +11,6 @@ import io.freshet.controller.placement.Succession;
 import io.freshet.controller.placement.WorkerId;
 import io.freshet.controller.placement.Workers;
 import io.freshet.controller.protocol.Work;
-import io.freshet.core.ClusterVersion;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.net.Link;
@@ -106,9 +105,6 @@ final class Dispatcher {
     }
 
     private static Work.@Nullable Cover cover(Group group, Group.Member member) {
-        if (ClusterVersion.spoken() < 7) {
-            return null;
-        }
         if (group.isCoveredBy(member)) {
             return Work.Cover.COVERING;
         }

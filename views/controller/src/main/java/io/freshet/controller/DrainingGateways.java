@@ -1,6 +1,5 @@
 package io.freshet.controller;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.runtime.config.NodeSpec;
 import java.util.HashMap;
 import java.util.List;
@@ -32,10 +31,7 @@ final class DrainingGateways {
     }
 
     boolean mayServeOn(NodeSpec gateway) {
-        // The command of an earlier release leaves a stopped one to the controller.
-        if (ClusterVersion.spoken() < 7) {
-            return false;
-        }
+
         if (asked.putIfAbsent(gateway, BEING_ASKED) == null) {
             desk.change(List.of(), () -> asked.put(gateway, state.catalog().version()));
         }

@@ -3,7 +3,6 @@ package io.freshet.controller;
 import io.freshet.catalog.CatalogChange;
 import io.freshet.catalog.Property;
 import io.freshet.consensus.ReplicatedGroup;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -21,7 +20,7 @@ final class Restarts {
     /** A leader calls this before it proposes anything else, so the era ends at the last moment that the folders had. */
     static void note(ReplicatedGroup.Memory memory, ControllerState state, CatalogDesk desk, RandomGenerator random) {
         Frontier reached = state.moments().heads();
-        if (memory.isSure() || state.moments().lastSeq() == 0 || ClusterVersion.spoken() < 7) {
+        if (memory.isSure() || state.moments().lastSeq() == 0) {
             return;
         }
         long step = random.nextLong(1, WIDEST_STEP);

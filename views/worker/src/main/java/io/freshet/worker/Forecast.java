@@ -2,7 +2,6 @@ package io.freshet.worker;
 
 import io.freshet.controller.placement.Foreseen;
 import io.freshet.controller.placement.Run;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.dataflow.RangeDataflow;
 import io.freshet.dataflow.operator.Surge;
@@ -43,7 +42,7 @@ final class Forecast {
 
     /** Whether to {@link #look} now. */
     boolean begin() {
-        if (!readsTime || env.nanoTime() - dueNanos < 0 || ClusterVersion.spoken() < 7) {
+        if (!readsTime || env.nanoTime() - dueNanos < 0) {
             return false;
         }
         dueNanos = env.nanoTime() + PERIOD.toNanos();

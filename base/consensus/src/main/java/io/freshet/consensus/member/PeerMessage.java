@@ -5,7 +5,6 @@ import io.freshet.consensus.raft.RaftMessage;
 import io.freshet.consensus.storage.LogPosition;
 import io.freshet.consensus.storage.Origin;
 import io.freshet.consensus.storage.Reigns;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.runtime.health.Health;
 import java.util.List;
@@ -36,7 +35,7 @@ sealed interface PeerMessage {
      * @param without the members that it will not wait for, and that the others must first put in {@link Quarantine}
      */
     @Tag(4)
-    record Survey(long id, @Since(7) @Nullable List<String> without) implements PeerMessage {}
+    record Survey(long id, @Nullable List<String> without) implements PeerMessage {}
 
     /** The term and the last entry that the member had on disk at some time after the survey arrived, with its log's leaderships and what it had applied. */
     @Tag(5)
@@ -46,8 +45,7 @@ sealed interface PeerMessage {
             LogPosition last,
             Reigns reigns,
             @Nullable Bookmark applied,
-            @Since(7) @Nullable Standing standing)
-            implements PeerMessage {
+            @Nullable Standing standing) implements PeerMessage {
         /** Whether this log holds all that the other member has applied. */
         boolean holds(Report other) {
             return other.applied == null || reigns.leadThrough(other.applied, last.index());
@@ -79,8 +77,7 @@ sealed interface PeerMessage {
             boolean empty,
             boolean restarted,
             Map<String, Seats.Seat> seats,
-            @Since(7) @Nullable Boolean grown)
-            implements PeerMessage {}
+            @Nullable Boolean grown) implements PeerMessage {}
 
     /** Asks for a {@link Hello}. A member that has nothing else to send would never find out that its link is dead. */
     @Tag(8)
@@ -99,16 +96,13 @@ sealed interface PeerMessage {
     record Busy() implements PeerMessage {}
 
     /** The sender has something that only a leader can log, and asks for the lead. */
-    @Since(7)
     @Tag(12)
     record Claim() implements PeerMessage {}
 
     /** Asks a member in {@link Quarantine} to stop leading, or standing for election, in its present term. */
-    @Since(7)
     @Tag(230)
     record GiveUp(long id) implements PeerMessage {}
 
-    @Since(7)
     @Tag(231)
     record GivenUp(long id) implements PeerMessage {}
 }

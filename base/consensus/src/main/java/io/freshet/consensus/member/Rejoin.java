@@ -6,7 +6,6 @@ import io.freshet.consensus.storage.LogEntry;
 import io.freshet.consensus.storage.LogPosition;
 import io.freshet.consensus.storage.RaftLog;
 import io.freshet.consensus.storage.Reigns;
-import io.freshet.core.ClusterVersion;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterConfig;
 import java.util.Collections;
@@ -184,10 +183,9 @@ final class Rejoin {
                 reigns = reigns.after(entry);
             }
         }
-        PeerMessage.Standing standing =
-                roster.voters().size() > ClusterConfig.USUAL_VOTERS && ClusterVersion.spoken() >= 7
-                        ? new PeerMessage.Standing(!folder.isIncomplete(), quarantine.members())
-                        : null;
+        PeerMessage.Standing standing = roster.voters().size() > ClusterConfig.USUAL_VOTERS
+                ? new PeerMessage.Standing(!folder.isIncomplete(), quarantine.members())
+                : null;
         return new PeerMessage.Report(id, ledger.term(), ledger.last(), reigns, applied, standing);
     }
 

@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.core.Check;
 import io.freshet.core.ClusterVersion;
+import io.freshet.core.Versions;
 import java.lang.reflect.Constructor;
 import org.jspecify.annotations.Nullable;
 
 /** A record that {@link Replaces} another. The earlier form starts with its number of fields, so the later one starts with a zero. */
-record ReplacedShape(Shape later, int since, Shape earlier, Constructor<?> toEarlier) implements Shape {
+record ReplacedShape(
+        Shape later, int since, Shape earlier, @Nullable Constructor<?> toEarlier) implements Shape {
     static Shape of(Shape shape, Class<?> type) {
         Replaces replaces = type.getAnnotation(Replaces.class);
         if (replaces == null) {
@@ -16,6 +18,9 @@ record ReplacedShape(Shape later, int since, Shape earlier, Constructor<?> toEar
         }
         Class<?> form = replaces.value();
         Check.that(form.getRecordComponents().length > 0, "%s has no field", form);
+        if (replaces.since() <= Versions.OF_THIS_BUILD.oldest()) {
+            return new ReplacedShape(shape, replaces.since(), Shapes.of(form), null);
+        }
         try {
             Constructor<?> toEarlier = form.getDeclaredConstructor(type);
             toEarlier.setAccessible(true);
@@ -27,7 +32,7 @@ record ReplacedShape(Shape later, int since, Shape earlier, Constructor<?> toEar
 
     @Override
     public void write(@Nullable Object value, Output out) {
-        if (ClusterVersion.spoken() >= since) {
+        if (toEarlier == null || ClusterVersion.spoken() >= since) {
             out.writeUnsigned(0);
             later.write(value, out);
             return;

@@ -12,7 +12,7 @@ import java.lang.annotation.Target;
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.TYPE)
 public @interface Replaces {
-    /** A record with at least one field. It has a constructor that takes the later one, and throws if it can't stand for that. */
+    /** A record with at least one field. While the build speaks a version before {@link #since}, it has a constructor that takes the later one, and throws if it can't stand for that. */
     Class<? extends EarlierForm<?>> value();
 
     /** The cluster version that brought the later form. */

@@ -1,6 +1,5 @@
 package io.freshet.runtime.admin;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.NodeSpec;
@@ -103,14 +102,12 @@ public final class CatchUpBudget {
     }
 
     private @Nullable String keeper() {
-        return ClusterVersion.spoken() < 7
-                ? null
-                : env.config().nodes().stream()
-                        .filter(node -> node.machine().equals(env.self().machine()))
-                        .filter(node -> node.role().isVoter() || node.role() == Role.REPLICA)
-                        .map(NodeSpec::name)
-                        .findFirst()
-                        .orElse(null);
+        return env.config().nodes().stream()
+                .filter(node -> node.machine().equals(env.self().machine()))
+                .filter(node -> node.role().isVoter() || node.role() == Role.REPLICA)
+                .map(NodeSpec::name)
+                .findFirst()
+                .orElse(null);
     }
 
     private static final class Account {

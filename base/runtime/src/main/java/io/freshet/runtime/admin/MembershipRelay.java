@@ -1,7 +1,5 @@
 package io.freshet.runtime.admin;
 
-import io.freshet.core.ClusterVersion;
-import io.freshet.core.codec.Since;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.runtime.config.Membership;
@@ -35,7 +33,7 @@ public final class MembershipRelay {
     private static final int FAN_OUT = 8;
 
     /** @param membership that of a voter which has joined its group late. The founders' cluster files may all be from before that. */
-    record Ping(long version, @Since(7) @Nullable Membership membership) {
+    record Ping(long version, @Nullable Membership membership) {
         static Ping of(Env env) {
             return new Ping(env.config().membership().version(), null);
         }
@@ -172,11 +170,10 @@ public final class MembershipRelay {
         if ((link == null || !link.isOpen()) && !voter.equals(env.self().name())) {
             link = env.network().connect(voter, PROTOCOL, news -> news.tell(env));
             Membership known = env.config().membership();
-            boolean isLate = ClusterVersion.spoken() >= 7
-                    && env.config()
-                            .find(voter)
-                            .filter(fellow -> fellow.joined() < env.self().joined())
-                            .isPresent();
+            boolean isLate = env.config()
+                    .find(voter)
+                    .filter(fellow -> fellow.joined() < env.self().joined())
+                    .isPresent();
             link.send(new Ping(known.version(), isLate ? known : null));
             fellowVoters.put(voter, link);
         }

@@ -236,8 +236,7 @@ public record ClusterConfig(
 
     /** This cluster at another cluster version, for a file that no running node will read. */
     public ClusterConfig atVersion(int spoken) {
-        return with(
-                new Membership(epoch, nodes, shardMap().foundedAt(spoken), moves, restores, spoken, appliedMachines));
+        return with(new Membership(epoch, nodes, shardMap(), moves, restores, spoken, appliedMachines));
     }
 
     /** This cluster with another wish for its machines and nodes. */
@@ -312,7 +311,6 @@ public record ClusterConfig(
 
     /** This cluster, which has yet to start, with the map that suits its nodes. */
     public ClusterConfig withFirstShardMap() {
-        ShardMap map = ShardMap.gathering(nodes);
         return new ClusterConfig(
                 version,
                 secret,
@@ -321,7 +319,7 @@ public record ClusterConfig(
                 layout,
                 epoch,
                 nodes,
-                map == null ? null : map.foundedAt(spokenVersion()),
+                ShardMap.gathering(nodes),
                 moves,
                 restores,
                 clusterVersion,

@@ -221,9 +221,6 @@ public record Membership(
                 require(
                         same || grows || kept.isEmpty(),
                         "the voters of " + group + " join and leave only all together");
-                require(
-                        !grows || spokenVersion() >= 7,
-                        "five voters need cluster version 7: run freshet versions --raise");
             }
             require(
                     active > 0 || mayLeave(first, after),

@@ -3,7 +3,6 @@ package io.freshet.runtime.config;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.freshet.core.Check;
 import io.freshet.core.Hashing;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -32,8 +31,7 @@ public record ShardMap(
         long sinceMoment,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer parts,
 
-        @Since(7) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-        Integer mostGathered) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer mostGathered) {
     private static final int SOURCES_A_PART = 3;
 
     /** All that decides where a view is kept. */
@@ -77,11 +75,6 @@ public record ShardMap(
         return parts < 2
                 ? null
                 : new ShardMap(0, Phase.SETTLED, shardsOf(nodes), shardsOf(nodes), 0, parts, SOURCES_A_PART);
-    }
-
-    /** This map for a cluster that has yet to start, and will then speak this version. */
-    ShardMap foundedAt(int spoken) {
-        return spoken >= 7 ? this : new ShardMap(version, phase, from, to, sinceMoment, parts, null);
     }
 
     /** The shards that these nodes make up, in order. */

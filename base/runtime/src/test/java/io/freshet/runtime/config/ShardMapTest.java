@@ -33,13 +33,6 @@ class ShardMapTest {
                 .isEqualTo(4);
     }
 
-    @Test
-    void aClusterThatBeginsAtTheLastVersionPlacesViewsAsThatReleaseDoesForGood() {
-        ClusterConfig earlier = config.atVersion(6).foundedNow();
-        assertThat(shardsUsed(earlier.shardMap(), 10)).isEqualTo(2);
-        assertThat(earlier.atVersion(7).shardMap()).isEqualTo(earlier.shardMap());
-    }
-
     private static long shardsUsed(ShardMap map, int sources) {
         return IntStream.range(0, 1000)
                 .map(view -> map.home(new ShardMap.Key("v" + view, SOURCES.subList(0, sources))))

@@ -1,8 +1,6 @@
 package io.freshet.connect.api;
 
 import io.freshet.catalog.ServerUrl;
-import io.freshet.core.ClusterVersion;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import java.util.List;
 import java.util.Locale;
@@ -30,11 +28,10 @@ public record SourceStatus(
         long snapshotRows,
         int snapshotPercent,
         List<String> leftOut,
-        @Since(7) @Nullable String place) {
+        @Nullable String place) {
     /** What a leader says until it has looked at the servers. */
     public static SourceStatus starting() {
-        State state = ClusterVersion.spoken() >= 7 ? State.STARTING : State.WAITING;
-        return new SourceStatus(state, "capture is starting", null, null, 0, 0, 0, 0, List.of(), null);
+        return new SourceStatus(State.STARTING, "capture is starting", null, null, 0, 0, 0, 0, List.of(), null);
     }
 
     /**
@@ -94,7 +91,6 @@ public record SourceStatus(
         @Tag(4)
         STOPPED,
         /** A new leader has yet to find out which of those it is. Users see it as waiting. */
-        @Since(7)
         @Tag(5)
         STARTING;
 

@@ -1,6 +1,5 @@
 package io.freshet.connect.api;
 
-import io.freshet.core.Check;
 import io.freshet.core.codec.Codec;
 import io.freshet.core.codec.EarlierForm;
 
@@ -14,14 +13,6 @@ final class Version6 {
     record Mark(long start, long end, int xid, long micros) implements EarlierForm<Cursor> {
         private static final Codec<Mark> CODEC = Codec.of(Mark.class);
 
-        Mark(Cursor cursor) {
-            this(CODEC.decode(cursor.bytes()));
-        }
-
-        private Mark(Mark same) {
-            this(same.start, same.end, same.xid, same.micros);
-        }
-
         @Override
         public Cursor converted() {
             return new Cursor(CODEC.encode(this));
@@ -31,14 +22,6 @@ final class Version6 {
     record Timeline(long systemId, int number) implements EarlierForm<HistoryId> {
         private static final Codec<Timeline> CODEC = Codec.of(Timeline.class);
 
-        Timeline(HistoryId id) {
-            this(CODEC.decode(id.bytes()));
-        }
-
-        private Timeline(Timeline same) {
-            this(same.systemId, same.number);
-        }
-
         @Override
         public HistoryId converted() {
             return new HistoryId(CODEC.encode(this));
@@ -46,10 +29,6 @@ final class Version6 {
     }
 
     record Segment(long id, long layout) implements EarlierForm<Part.Segment> {
-        Segment(Part.Segment segment) {
-            this(segment.id(), segment.layout());
-            Check.that(!segment.byKey(), "segment %d is read by key", id);
-        }
 
         @Override
         public Part.Segment converted() {

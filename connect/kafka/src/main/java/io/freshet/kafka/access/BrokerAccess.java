@@ -84,11 +84,6 @@ public record BrokerAccess(String brokers, Map<String, String> options) {
         return access;
     }
 
-    /** Whether it uses what nodes learn only with cluster version 7. */
-    public boolean needsVersion7() {
-        return options.containsKey(SSLCERT) || options.containsKey(TOKEN_URL);
-    }
-
     /**
      * What all its clients share.
      *

@@ -2,7 +2,6 @@ package io.freshet.kafka.feed;
 
 import io.freshet.core.Check;
 import io.freshet.core.codec.Codec;
-import io.freshet.core.codec.Since;
 import io.freshet.expr.Datum;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
@@ -20,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * @param truncatedAtMillis records with this timestamp or an earlier one count for nothing
  * @param loss what it has found that the brokers may not show again
  */
-@Since(7)
 public record Place(
         String topicId,
         List<Offset> partitions,

@@ -2,7 +2,6 @@ package io.freshet.kafka.feed;
 
 import io.freshet.connect.api.Cursor;
 import io.freshet.core.codec.Codec;
-import io.freshet.core.codec.Since;
 import java.util.Map;
 
 /**
@@ -12,7 +11,6 @@ import java.util.Map;
  * @param tables by their ids
  * @param copies the id of each, by its relation
  */
-@Since(7)
 public record Places(long resyncs, Map<Long, Place> tables, Map<Long, Long> copies) {
     private static final Codec<Places> CODEC = Codec.of(Places.class);
 

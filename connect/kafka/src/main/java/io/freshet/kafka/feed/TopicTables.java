@@ -9,7 +9,6 @@ import io.freshet.connect.api.Part;
 import io.freshet.connect.api.StampedEdits;
 import io.freshet.core.Check;
 import io.freshet.core.codec.Codec;
-import io.freshet.core.codec.Since;
 import io.freshet.plan.Declaration;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
@@ -21,7 +20,6 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /** The declared tables that the log has taken up, each followed by its table of errors. */
-@Since(7)
 record TopicTables(long revision, List<TableDef> definitions) implements Description {
     static final TopicTables NONE = new TopicTables(0, List.of());
 

@@ -6,7 +6,6 @@ import io.freshet.connect.api.KeyBound;
 import io.freshet.connect.api.Observation;
 import io.freshet.connect.api.Observation.Refused.Cause;
 import io.freshet.core.codec.Codec;
-import io.freshet.core.codec.Since;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.mysql.log.Outbox;
 import io.freshet.mysql.server.Gtids;
@@ -47,7 +46,6 @@ final class Chunks {
      *
      * @param rows about how many come up to it
      */
-    @Since(7)
     private record Bound(List<String> literals, long rows) {}
 
     private static final class Refusal extends IOException {

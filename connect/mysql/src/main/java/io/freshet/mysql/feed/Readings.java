@@ -6,7 +6,6 @@ import io.freshet.connect.api.ProbeReadings;
 import io.freshet.connect.api.RecentLog;
 import io.freshet.connect.api.SourceStatus;
 import io.freshet.core.codec.Codec;
-import io.freshet.core.codec.Since;
 import io.freshet.mysql.log.Outbox;
 import io.freshet.mysql.log.Place;
 import io.freshet.mysql.server.Gtids;
@@ -23,7 +22,6 @@ final class Readings implements ProbeReadings {
     private static final Codec<Pair> CODEC = Codec.of(Pair.class);
 
     /** What the probe sends. The sets are in MySQL's notation. */
-    @Since(7)
     record Pair(PrimaryId primary, String first, String second) {
         byte[] encode() {
             return CODEC.encode(this);

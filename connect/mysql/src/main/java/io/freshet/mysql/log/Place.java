@@ -3,7 +3,6 @@ package io.freshet.mysql.log;
 import io.freshet.connect.api.Cursor;
 import io.freshet.connect.api.Standing;
 import io.freshet.core.codec.Codec;
-import io.freshet.core.codec.Since;
 import io.freshet.mysql.server.Gtid;
 import io.freshet.mysql.server.Gtids;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +22,6 @@ public record Place(Gtids taken, @Nullable Stamp last) {
      */
     public record Stamp(Gtid gtid, long micros) {}
 
-    @Since(7)
     private record Stored(String taken, @Nullable Stamp last) {}
 
     public static Place of(Cursor cursor) {

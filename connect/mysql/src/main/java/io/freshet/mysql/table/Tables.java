@@ -5,7 +5,6 @@ import io.freshet.connect.api.Origin;
 import io.freshet.connect.api.Part;
 import io.freshet.core.Check;
 import io.freshet.core.codec.Codec;
-import io.freshet.core.codec.Since;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
 import java.util.List;
@@ -19,7 +18,6 @@ import java.util.stream.Collectors;
  *
  * @param leftOut the tables and columns that can't be followed, and why
  */
-@Since(7)
 public record Tables(long revision, List<Followed> all, List<String> leftOut) implements Description {
     public static final Tables NONE = new Tables(0, List.of(), List.of());
 

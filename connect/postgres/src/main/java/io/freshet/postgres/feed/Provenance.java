@@ -4,7 +4,6 @@ import io.freshet.connect.api.Origin;
 import io.freshet.connect.api.ReusedPositions;
 import io.freshet.connect.api.Standing;
 import io.freshet.core.codec.Codec;
-import io.freshet.core.codec.Since;
 import io.freshet.plan.Upstream;
 import io.freshet.postgres.server.History;
 import io.freshet.postgres.server.Timeline;
@@ -52,7 +51,7 @@ record Provenance(
             @Nullable List<History.Promotion> promotions,
             @Nullable Map<Long, Long> reaches,
             @Nullable ReusedPositions reused,
-            @Since(7) @Nullable List<Upstream.Witness> waymarks) {}
+            @Nullable List<Upstream.Witness> waymarks) {}
 
     Provenance(Timeline timeline, long resyncs, long describedAt, byte[] ledger, @Nullable ReusedPositions reused) {
         this(timeline, resyncs, describedAt, ledger, null, null, null, reused, null);

@@ -2,7 +2,6 @@ package io.freshet.postgres.feed;
 
 import io.freshet.catalog.ServerUrl;
 import io.freshet.connect.api.Standing;
-import io.freshet.core.ClusterVersion;
 import io.freshet.plan.Upstream;
 import io.freshet.postgres.server.Mark;
 import io.freshet.postgres.server.Sessions;
@@ -60,7 +59,7 @@ final class Waymarks {
     Provenance addedTo(Provenance origin, Standing log) {
         Upstream.Witness latest = marks.stream().findFirst().orElse(null);
         List<Upstream.Witness> logged = loggedIn(origin);
-        if (latest == null || ClusterVersion.spoken() < 7) {
+        if (latest == null) {
             return origin;
         }
         long known = Math.max(

@@ -3,7 +3,6 @@ package io.freshet.postgres.server;
 import io.freshet.catalog.ServerUrl;
 import io.freshet.catalog.SourceDef;
 import io.freshet.catalog.SourceOption;
-import io.freshet.core.ClusterVersion;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -43,7 +42,7 @@ public final class PostgresSourceOptions {
     public static SourceDef withSlotsLimited(SourceDef source, boolean limited) {
         List<SourceOption> options = new ArrayList<>(source.options());
         options.remove(ACCEPTS_UNLIMITED_SLOTS);
-        if (!limited || ClusterVersion.spoken() < 7) {
+        if (!limited) {
             options.add(ACCEPTS_UNLIMITED_SLOTS);
         }
         return source.with(options);

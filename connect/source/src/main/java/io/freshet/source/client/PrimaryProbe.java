@@ -3,7 +3,6 @@ package io.freshet.source.client;
 import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.core.Check;
-import io.freshet.core.ClusterVersion;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
@@ -54,14 +53,13 @@ public final class PrimaryProbe implements SourceProbe {
     public Attempt begin(Duration hold, LongConsumer position) {
         Round attempt = new Round(nextId++, position);
         attempts.put(attempt.id, attempt);
-        startWatchingBig();
         attempt.inSession = link.isWritable() && link.send(new ProbeProtocol.Hold(attempt.id, hold.toNanos()));
         return attempt;
     }
 
     @Override
     public void watchHead() {
-        if (!isWatchingHead && ClusterVersion.spoken() >= 7) {
+        if (!isWatchingHead) {
             isWatchingHead = link.send(new ProbeProtocol.WatchHead());
         }
     }
@@ -138,9 +136,8 @@ public final class PrimaryProbe implements SourceProbe {
         link.send(new ProbeProtocol.ReleaseSeal(id));
     }
 
-    /** It is tried with each attempt too, since the cluster's version may rise during a session. */
     private void startWatchingBig() {
-        if (!isWatchingBig && onBigTransactions != null && ClusterVersion.spoken() >= 7) {
+        if (!isWatchingBig && onBigTransactions != null) {
             isWatchingBig = link.send(new ProbeProtocol.WatchBigTransactions());
         }
     }

@@ -7,7 +7,6 @@ import io.freshet.consensus.client.WriteRequest;
 import io.freshet.consensus.write.Fate;
 import io.freshet.consensus.write.Stamp;
 import io.freshet.consensus.write.TransactionId;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.runtime.Env;
@@ -60,8 +59,7 @@ public final class PrimaryWriter implements SourceWriter {
             @Nullable Requester client,
             Prepare wish,
             Consumer<List<TransactionResult>> callback) {
-        Pipeline pipeline = new Pipeline(
-                this, ClusterVersion.spoken() >= 7 ? transactions : transactions.subList(0, 1), wish, callback);
+        Pipeline pipeline = new Pipeline(this, transactions, wish, callback);
         pipeline.askedBy(client);
         primary.send(pipeline);
         return reason -> primary.cancel(pipeline, reason);
@@ -103,7 +101,7 @@ public final class PrimaryWriter implements SourceWriter {
 
     /** What a request says of this wish. */
     static @Nullable Prepare toSend(Prepare wish) {
-        return wish == Prepare.DEFAULT || ClusterVersion.spoken() < 7 ? null : wish;
+        return wish == Prepare.DEFAULT ? null : wish;
     }
 
     long newNumber() {

@@ -1,6 +1,5 @@
 package io.freshet.source.log;
 
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 
 /** Whether a source may have forgotten commits, from the surest to the worst. */
@@ -18,6 +17,5 @@ public enum Doubt {
     LOST,
     /** As {@link #LOST}, and a gateway has seen them. Only an operator ends this, since the gateway may forget. */
     @Tag(5)
-    @Since(7)
     CONTRADICTED
 }

@@ -1,7 +1,6 @@
 package io.freshet.source.log;
 
 import io.freshet.consensus.write.TransactionId;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.KeyEncoder;
@@ -27,12 +26,10 @@ public sealed interface LogEntry {
             byte[] changes,
             List<Receipt> receipts,
             @Nullable Long completes,
-            @Since(7) @Nullable Long joint)
-            implements LogEntry {}
+            @Nullable Long joint) implements LogEntry {}
 
     /** Begins a big transaction, which its later entries name by this one's sequence number. Several may be open. */
     @Tag(150)
-    @Since(7)
     record Begin() implements LogEntry {}
 
     /**
@@ -43,9 +40,7 @@ public sealed interface LogEntry {
      */
     @Tag(2)
     record Piece(
-            long[] emptiedTables,
-            byte[] changes,
-            @Since(7) @Nullable Long start) implements LogEntry {
+            long[] emptiedTables, byte[] changes, @Nullable Long start) implements LogEntry {
         public Piece(long[] emptiedTables, byte[] changes) {
             this(emptiedTables, changes, null);
         }
@@ -58,12 +53,10 @@ public sealed interface LogEntry {
 
     /** The big transaction has no more pieces. */
     @Tag(151)
-    @Since(7)
     record Logged(long start) implements LogEntry {}
 
     /** Forgets one big transaction's pieces. */
     @Tag(152)
-    @Since(7)
     record Abort(long start) implements LogEntry {}
 
     /** Commits a big transaction's pieces, at one position. */
@@ -86,7 +79,7 @@ public sealed interface LogEntry {
     record Seal(
             long firstPiece,
             List<Receipt> receipts,
-            @Since(7) @Nullable List<Long> tables) implements LogEntry, Sealing {
+            @Nullable List<Long> tables) implements LogEntry, Sealing {
         @Override
         public boolean mayChange(LongPredicate table) {
             return tables == null || tables.stream().anyMatch(table::test);
@@ -106,7 +99,7 @@ public sealed interface LogEntry {
             int[] ends,
             byte[] changes,
             long head,
-            @Since(7) @Nullable Boolean spoilsPieces) implements LogEntry {
+            @Nullable Boolean spoilsPieces) implements LogEntry {
         public SparseCommits(long[] positions, int[] ends, byte[] changes, long head) {
             this(positions, ends, changes, head, null);
         }

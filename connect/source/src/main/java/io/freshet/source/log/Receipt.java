@@ -1,7 +1,6 @@
 package io.freshet.source.log;
 
 import io.freshet.consensus.write.TransactionId;
-import io.freshet.core.codec.Since;
 import io.freshet.source.TransactionResult;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +21,7 @@ public record Receipt(
         @Nullable List<TransactionResult.Effect> effects,
         @Nullable TransactionId known,
         @Nullable List<LastNumber> restarts,
-        @Since(7) long @Nullable [] positions) {
+        long @Nullable [] positions) {
     private static final int BYTES_PER_RECEIPT = 160;
     private static final int BYTES_PER_EFFECT = 32;
 

@@ -1,7 +1,6 @@
 package io.freshet.source.replica;
 
 import io.freshet.core.Check;
-import io.freshet.core.ClusterVersion;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.health.Health;
@@ -167,7 +166,7 @@ public final class Replica {
 
     private void reportPieces() {
         hasNewPieces = false;
-        if (builtIn && follower != null && database.hasStaged() && ClusterVersion.spoken() >= 7) {
+        if (builtIn && follower != null && database.hasStaged()) {
             follower.report(new FeedProtocol.Replayed(database.point().sequence(), !storage.hasRoomToSpare()));
         }
     }

@@ -2,7 +2,6 @@ package io.freshet.source.state;
 
 import io.freshet.consensus.write.Fates;
 import io.freshet.core.codec.Codec;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.TableDef;
 import io.freshet.source.log.Doubt;
@@ -34,8 +33,8 @@ sealed interface ImagePiece {
             Fates.@Nullable Image fates,
             @Nullable Doubt doubt,
             @Nullable Boolean hasUncheckedCommits,
-            @Since(7) @Nullable List<Landings.Landing> landings,
-            @Since(7) @Nullable List<BegunHeader> begun)
+            @Nullable List<Landings.Landing> landings,
+            @Nullable List<BegunHeader> begun)
             implements ImagePiece {}
 
     /** Some of the entries that led up to the image, and the point before the first of them all. */
@@ -70,7 +69,6 @@ sealed interface ImagePiece {
 
     /** What the big transaction that began with this entry has staged for a table. */
     @Tag(150)
-    @Since(7)
     record Begun(long start, long tableId) implements MapName {}
 
     /** Version 2's entries of a table, or of the overlay that is staged for it. */

@@ -3,7 +3,6 @@ package io.freshet.source.voter;
 import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.consensus.client.WriterLink;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.runtime.Env;
@@ -155,7 +154,7 @@ final class Continuity {
     Link.Listener<WitnessProtocol.Testimony> acceptWitness(Link<WitnessProtocol.Accepted> link) {
         return testimony -> {
             gateways.hear(link.peer(), testimony);
-            if (doubt != Doubt.CONTRADICTED && gateways.showALoss(link.peer()) && ClusterVersion.spoken() >= 7) {
+            if (doubt != Doubt.CONTRADICTED && gateways.showALoss(link.peer())) {
                 halt(
                         Doubt.CONTRADICTED,
                         () -> LOG.error(

@@ -29,9 +29,6 @@ final class LaneJob {
     /** Whether its steps have all run. */
     boolean hasRun;
 
-    /** Set while its pieces must wait for another's to end. */
-    boolean awaitsLog;
-
     @Nullable
     BigCommit bigCommit;
 

@@ -170,7 +170,7 @@ final class LaneTurns {
             return job.bigCommit.hasWork();
         }
         if (job.hasRun) {
-            return !job.awaitsLog || mayLogPieces();
+            return true;
         }
         if (job.turns == 0) {
             return mayBegin(job);
@@ -178,11 +178,6 @@ final class LaneTurns {
         return job.job.returnedBytes() <= FEW_RETURNED_BYTES
                 || returnsMany(job)
                 || (returnsMany == null && !roomForRows.mustWait());
-    }
-
-    /** Pieces that don't name their transaction can't lie among another's. */
-    boolean mayLogPieces() {
-        return jobs.stream().allMatch(job -> job.bigCommit == null || job.bigCommit.isNamed());
     }
 
     /** DDL waits for all that use its tables. One that locks would be spoiled by an earlier commit, so it lets those go first for a while. */

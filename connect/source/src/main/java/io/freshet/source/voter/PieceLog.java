@@ -1,6 +1,5 @@
 package io.freshet.source.voter;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
 import io.freshet.runtime.Env;
@@ -27,7 +26,7 @@ final class PieceLog {
     private final Preparations preparations;
     private final Workspace workspace;
     private final boolean isPrepared;
-    private final boolean isNamed = ClusterVersion.spoken() >= 7;
+
     private final RowBuilder piece = new RowBuilder();
     private @Nullable PiecePace pace;
     private Runnable onNews = () -> {};
@@ -48,9 +47,7 @@ final class PieceLog {
         this.preparations = parts.preparations();
         this.workspace = workspace;
         this.isPrepared = isPrepared;
-        if (isNamed) {
-            proposer.log(new LogEntry.Begin(), this::onBegun);
-        }
+        proposer.log(new LogEntry.Begin(), this::onBegun);
     }
 
     /**
@@ -69,12 +66,8 @@ final class PieceLog {
         }
     }
 
-    boolean isNamed() {
-        return isNamed;
-    }
-
     boolean hasRoom() {
-        return (start != 0 || !isNamed) && (pace == null ? inFlight < MOST_UNPACED_IN_FLIGHT : pace.hasRoom());
+        return start != 0 && (pace == null ? inFlight < MOST_UNPACED_IN_FLIGHT : pace.hasRoom());
     }
 
     void add(long tableId, Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
@@ -105,14 +98,12 @@ final class PieceLog {
 
     LogEntry.Seal seal(Receipt receipt) {
         end();
-        return new LogEntry.Seal(start, List.of(receipt), isNamed ? tables() : null);
+        return new LogEntry.Seal(start, List.of(receipt), tables());
     }
 
     void abort() {
         end();
-        if (!isNamed) {
-            proposer.propose(new LogEntry.Discard());
-        } else if (start != 0) {
+        if (start != 0) {
             proposer.propose(new LogEntry.Abort(start));
         }
     }
@@ -144,7 +135,7 @@ final class PieceLog {
 
     private void proposePiece() {
         long[] emptied = proposed++ == 0 ? workspace.emptiedTables() : new long[0];
-        propose(new LogEntry.Piece(emptied, piece.toBytes(), isNamed ? start : null), piece.length());
+        propose(new LogEntry.Piece(emptied, piece.toBytes(), start), piece.length());
         piece.clear();
         pieceRows = 0;
     }

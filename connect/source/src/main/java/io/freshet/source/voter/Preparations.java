@@ -1,6 +1,5 @@
 package io.freshet.source.voter;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.runtime.config.ClusterSetting;
@@ -102,7 +101,7 @@ final class Preparations {
             case OFF -> false;
         };
         // No view reads a table that is new, and rows that a fence stages are few.
-        return asked && ClusterVersion.spoken() >= 7 && workspace.fences().isEmpty();
+        return asked && workspace.fences().isEmpty();
     }
 
     /** How many rows make a transaction worth it. */

@@ -1,7 +1,6 @@
 package io.freshet.source.voter;
 
 import io.freshet.consensus.ReplicatedGroup;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.Heap;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.runtime.Env;
@@ -131,7 +130,7 @@ final class Proposer {
     /** Appends staged rows, as an entry of their own that names their transaction, and the position of its other rows if it has any. */
     void appendStaged(RowBuilder staged, long joint, @Nullable Long completed) {
         flush();
-        lands = ClusterVersion.spoken() >= 7 ? joint : null;
+        lands = joint;
         completes = completed;
         append(staged, null);
         flush();

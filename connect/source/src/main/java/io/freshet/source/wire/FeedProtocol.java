@@ -1,6 +1,5 @@
 package io.freshet.source.wire;
 
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.runtime.net.Protocol;
 import io.freshet.source.log.CommittedEntry;
@@ -56,7 +55,6 @@ public final class FeedProtocol {
      * @param isTight whether more pieces would soon make its replay wait for a spill
      */
     @Tag(150)
-    @Since(7)
     public record Replayed(long sequence, boolean isTight) implements Request {}
 
     /** What a feeder sends. */

@@ -2,7 +2,6 @@ package io.freshet.source.wire;
 
 import io.freshet.consensus.Bookmark;
 import io.freshet.core.SqlError;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.net.Protocol;
@@ -46,7 +45,6 @@ public final class ProbeProtocol {
 
     /** An operator's order to go on without the commits that gateways have seen and the log lacks. */
     @Tag(7)
-    @Since(7)
     public record AcceptLoss() implements Request {}
 
     /** The catalog has this definition. */
@@ -55,23 +53,18 @@ public final class ProbeProtocol {
 
     /** Asks for {@link BigTransactions}, for the rest of the session. */
     @Tag(150)
-    @Since(7)
     public record WatchBigTransactions() implements Request {}
 
     @Tag(151)
-    @Since(7)
     public record DeferSeal(BigTransaction.Id id) implements Request {}
 
     @Tag(152)
-    @Since(7)
     public record ReleaseSeal(BigTransaction.Id id) implements Request {}
 
     @Tag(200)
-    @Since(7)
     public record Expire(ExpiryOrder order) implements Request {}
     /** Asks for {@link Acknowledged}, for the rest of the session. */
     @Tag(230)
-    @Since(7)
     public record WatchHead() implements Request {}
 
     /** What the primary sends. */
@@ -82,7 +75,6 @@ public final class ProbeProtocol {
 
     /** The primary has begun to acknowledge this position. It is as good a reading as {@link Held}, but for the hold. */
     @Tag(230)
-    @Since(7)
     public record Acknowledged(long position, Bookmark bookmark) implements Reply {}
 
     @Tag(2)
@@ -105,7 +97,6 @@ public final class ProbeProtocol {
      * @param refusal why it still takes no requests, if it doesn't
      */
     @Tag(6)
-    @Since(7)
     public record LossAccepted(boolean wasAny, @Nullable SqlError refusal) implements Reply {}
 
     /** Nobody has told the source what became of the DDL that fenced this table. */
@@ -113,6 +104,5 @@ public final class ProbeProtocol {
     public record FenceOverdue(TableDef table) implements Reply {}
 
     @Tag(150)
-    @Since(7)
     public record BigTransactions(List<BigTransaction> open) implements Reply {}
 }

@@ -1,6 +1,5 @@
 package io.freshet.source.wire;
 
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.health.Health;
@@ -99,12 +98,10 @@ public final class ReadProtocol {
 
     /** The next replayed entries after a sequence number, as an {@link EntryChunk}. */
     @Tag(150)
-    @Since(7)
     public record ReadEntries(long upto, long after) implements Read {}
 
     /** Asks where a position lies among the entries, and about the big transaction that begins with this one: {@link Located}. */
     @Tag(151)
-    @Since(7)
     public record Locate(long upto, long start) implements Read {}
 
     /**
@@ -159,7 +156,6 @@ public final class ReadProtocol {
      * @param replayed the sequence number of the last that the replica has replayed
      */
     @Tag(150)
-    @Since(7)
     public record EntryChunk(List<CommittedEntry> entries, long replayed) implements Chunk {
         @Override
         public @Nullable Read rest() {
@@ -174,7 +170,6 @@ public final class ReadProtocol {
      * @param hasEnded whether the replica has replayed the big transaction's seal or discard
      */
     @Tag(151)
-    @Since(7)
     public record Located(long sequence, boolean hasEnded) implements Chunk {
         @Override
         public @Nullable Read rest() {

@@ -7,7 +7,6 @@ import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.Hashing;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.core.row.RowBatch;
 import io.freshet.plan.TableDef;
@@ -60,8 +59,8 @@ public final class WriterProtocol {
             @Nullable TransactionId known,
             long patienceNanos,
             boolean takesTurns,
-            @Since(7) @Nullable Prepare prepare,
-            @Since(7) @Nullable List<Follower> followers)
+            @Nullable Prepare prepare,
+            @Nullable List<Follower> followers)
             implements Request {
         public long id() {
             return stamp.id();
@@ -166,8 +165,7 @@ public final class WriterProtocol {
     public record DropTemplate(TableDef table) implements Template {}
 
     @Tag(5)
-    public record AlterTemplate(
-            TableDef table, @Since(7) @Nullable Long joint) implements Template {}
+    public record AlterTemplate(TableDef table, @Nullable Long joint) implements Template {}
 
     @Tag(6)
     public record FenceTemplate(
@@ -176,7 +174,6 @@ public final class WriterProtocol {
             @Nullable Long joint) implements Template {}
 
     @Tag(7)
-    @Since(7)
     public record UnchangedTemplate(TableDef table, long since) implements Template {}
 
     /** What the primary sends about a {@link Run}: any number of {@link Rows}, and then one of the others. */
@@ -206,7 +203,7 @@ public final class WriterProtocol {
             long position,
             boolean kept,
             @Nullable Long validAt,
-            @Since(7) long @Nullable [] positions)
+            long @Nullable [] positions)
             implements Reply {}
 
     /** The transaction has ended. The effects are those before the step that failed. */

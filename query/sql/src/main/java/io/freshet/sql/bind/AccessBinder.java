@@ -11,7 +11,6 @@ import io.freshet.catalog.access.RoleChange;
 import io.freshet.catalog.access.RoleDef;
 import io.freshet.catalog.access.Roles;
 import io.freshet.catalog.access.ScramVerifier;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.sql.ast.Access;
@@ -222,9 +221,6 @@ final class AccessBinder {
                         .filter(found -> found.id() != Roles.MONITOR.id())
                         .isPresent()) {
             return role(name);
-        }
-        if (ClusterVersion.spoken() < 7) {
-            throw SqlException.unsupported("the role " + name + " before the cluster's version has been raised");
         }
         changes.add(new RoleChange.Create(Roles.MONITOR));
         return Roles.MONITOR.id();

@@ -2,7 +2,6 @@ package io.freshet.sql.bind;
 
 import io.freshet.catalog.CatalogChange;
 import io.freshet.catalog.ViewDef;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Serial;
@@ -104,9 +103,6 @@ final class AlterationBinder {
     }
 
     private TableDef setDefault(TableDef table, Statement.SetDefault set) {
-        if (ClusterVersion.spoken() < 7) {
-            throw SqlException.unsupported("changing a column's default before the cluster's version has been raised");
-        }
         int place = Relations.column(table, set.column());
         ColumnDef column = table.columns().get(place);
         if (Serial.isDefault(column.defaultValue())) {

@@ -178,7 +178,7 @@ final class Cascade {
 
     /** The catalog finds out which of these still have all their inputs. */
     private List<CatalogChange> dropping(long view, CatalogChange drop) {
-        return !heirs.isEmpty() && dependents.contains(view) && context.clusterVersion >= 7
+        return !heirs.isEmpty() && dependents.contains(view)
                 ? List.of(new CatalogChange.KeepDropped(view), drop)
                 : List.of(drop);
     }

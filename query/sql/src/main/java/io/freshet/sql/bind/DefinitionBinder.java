@@ -156,7 +156,7 @@ final class DefinitionBinder {
                 context.environment.nowMicros() == 0 ? null : context.environment.nowMicros(),
                 null,
                 wording,
-                context.clusterVersion >= 7 ? true : null);
+                true);
         List<TypeDetail.Enumeration> named = context.databases.namedEnums();
         return named.isEmpty() ? view : view.withMeanings(KnownEnums.withCasts(view.meanings(), named));
     }

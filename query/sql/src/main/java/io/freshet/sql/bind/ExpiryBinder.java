@@ -83,9 +83,6 @@ final class ExpiryBinder {
     }
 
     private Property.Expiry expiryOf(TableDef table, Map<String, String> options) {
-        if (context.clusterVersion < 7) {
-            throw SqlException.unsupported("expiry before the cluster's version has been raised");
-        }
         if (context.catalog().followed(table.source()).isPresent() && !table.isDeclared()) {
             throw SqlException.unsupported("expiry in a table of a followed database");
         }

@@ -76,9 +76,6 @@ final class RollupBinder {
     }
 
     Bound create(Statement.CreateRollup create) {
-        if (context.clusterVersion < 7) {
-            throw SqlException.unsupported("a rollup before the cluster's version has been raised");
-        }
         QualifiedName name = names.forCreation(create.name());
         if (create.ifNotExists() && names.relation(name).isPresent()) {
             return DefinitionBinder.skip(TAG, "relation \"" + name.name() + "\" already exists");

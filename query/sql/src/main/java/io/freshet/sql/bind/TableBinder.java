@@ -105,13 +105,12 @@ final class TableBinder {
         long id = definitions.newId();
         TableDef table = new TableDef(id, name.schema(), name.name(), columns, Lists.map(key, names::indexOf));
         Map<String, String> options = ExpiryBinder.othersAmong(create.options());
-        if (context.clusterVersion >= 7) {
-            boolean expires = options.size() < create.options().size();
-            table = table.with(Upstream.declared(
-                    id,
-                    columns.size(),
-                    new Declaration(options, Datum.NULL, definitions.newId(), Declaration.Kind.RECORDS, expires)));
-        }
+
+        boolean expires = options.size() < create.options().size();
+        table = table.with(Upstream.declared(
+                id,
+                columns.size(),
+                new Declaration(options, Datum.NULL, definitions.newId(), Declaration.Kind.RECORDS, expires)));
         long schema = lookup.schema(name.schema());
         return Lists.concat(
                 Lists.concat(

@@ -1,7 +1,6 @@
 package io.freshet.sql.rel;
 
 import io.freshet.core.Check;
-import io.freshet.core.ClusterVersion;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
@@ -62,9 +61,8 @@ final class Lowering {
     }
 
     private static Plan.Recursive recursion(Step.Recursive r) {
-        Plan.Recursive plan =
-                new Plan.Recursive(lower(r.base()), lower(r.step()), r.distinct(), Plan.Recursive.ALL_ROUNDS);
-        return ClusterVersion.spoken() >= 7 ? plan.finiteIfItOnlyCopies() : plan;
+        return new Plan.Recursive(lower(r.base()), lower(r.step()), r.distinct(), Plan.Recursive.ALL_ROUNDS)
+                .finiteIfItOnlyCopies();
     }
 
     /** Merges two projections when one of them only picks columns, so that no expression grows. A call that acts must not be lost by it. */

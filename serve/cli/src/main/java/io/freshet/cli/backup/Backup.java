@@ -134,11 +134,11 @@ public final class Backup {
         ClusterConfig config = withSourcesOf(manifest, admin.config());
         AtomicLong rows = new AtomicLong();
         AtomicLong readBack = new AtomicLong();
-        int version = admin.env().current().version().get();
+
         List<SideBySide.Task> tasks = new ArrayList<>();
         for (String source : config.sources()) {
             tasks.add(() -> {
-                try (RowWriter writer = RowWriter.of(backup, source, version)) {
+                try (PieceWriter writer = new PieceWriter(backup, source)) {
                     rows.addAndGet(SourceDump.run(admin.env(), source, manifest, writer));
                     readBack.addAndGet(writer.finish());
                 }

@@ -1,5 +1,6 @@
 package io.freshet.cli.backup;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.SortedMap;
@@ -7,7 +8,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Writes a source's rows as {@link Piece}s, and reads each back while the next are being filled. */
-final class PieceWriter implements RowWriter {
+final class PieceWriter implements Closeable {
     /** Only a chunk that is longer by itself makes a longer piece. */
     private static final int PIECE_BYTES = 8 << 20;
 
@@ -30,14 +31,13 @@ final class PieceWriter implements RowWriter {
         this.list = new RecordFile<>(files.create(BackupFiles.rowsOf(source)), String.class, Piece.LIST_VERSION);
     }
 
-    @Override
-    public void append(SavedRows rows) throws IOException {
+    /** Any thread may call it. It waits while earlier rows are still being stored. */
+    void append(SavedRows rows) throws IOException {
         add(Piece.pack(rows));
     }
 
-    /** There is always a first piece, by which a reader knows that the source's file is a list. */
-    @Override
-    public synchronized long finish() throws IOException {
+    /** Says how many rows have been read back. There is always a first piece, by which a reader knows that the source's file is a list. */
+    synchronized long finish() throws IOException {
         store();
         storing.await();
         for (String hash : hashes.values()) {

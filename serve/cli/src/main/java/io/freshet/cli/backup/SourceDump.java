@@ -24,12 +24,12 @@ final class SourceDump implements SourceReader.Sink<TableRows> {
 
     private final Env env;
     private final String source;
-    private final RowWriter writer;
+    private final PieceWriter writer;
     private final SourceReader.RowStream stream;
     private final CompletableFuture<Long> done = new CompletableFuture<>();
     private long rows;
 
-    private SourceDump(Env env, String source, List<TableDef> tables, KeyRange range, RowWriter writer) {
+    private SourceDump(Env env, String source, List<TableDef> tables, KeyRange range, PieceWriter writer) {
         List<Selection.TableColumns> everything = tables.stream()
                 .map(table -> Selection.TableColumns.of(
                         table, IntStream.range(0, table.columns().size()).toArray()))
@@ -41,7 +41,7 @@ final class SourceDump implements SourceReader.Sink<TableRows> {
     }
 
     /** Reads all the source's ranges side by side, and gives the number of rows. The first that fails ends the others. */
-    static long run(Env env, String source, Manifest manifest, RowWriter writer) {
+    static long run(Env env, String source, Manifest manifest, PieceWriter writer) {
         List<TableDef> tables = manifest.tablesOf(source);
         long position = manifest.frontier().position(source);
         int count = tables.isEmpty() ? 1 : SideBySide.WIDTH;

@@ -4,7 +4,6 @@ import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.CommandException;
 import io.freshet.cli.status.Admin;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.source.LostCommits;
 import io.freshet.source.LostCommits.LossAccepted;
@@ -28,7 +27,7 @@ final class AcceptLossCommand extends ClusterCommand {
     void run() throws IOException {
         try (Admin admin = new Admin(clusterOfThisRelease().config())) {
             require(admin.config().sources().contains(source), "there is no built-in source \"" + source + "\"");
-            require(ClusterVersion.spoken() >= 7, "no source stops for this until the cluster's version is raised");
+
             LossAccepted answer = send(admin, source)
                     .orElseThrow(() -> new CommandException("source " + source
                             + " has no primary that answers, so the loss may not have been accepted"));

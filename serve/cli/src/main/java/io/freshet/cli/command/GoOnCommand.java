@@ -4,7 +4,6 @@ import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.status.Admin;
 import io.freshet.consensus.client.GoOnWithout;
-import io.freshet.core.ClusterVersion;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.source.LostCommits.LossAccepted;
@@ -51,7 +50,7 @@ final class GoOnCommand extends ClusterCommand {
             }
             out().println(String.join(" and ", survivors) + " will go on without " + name + ".");
             String source = lost.source();
-            if (acceptLoss && source != null && ClusterVersion.spoken() >= 7) {
+            if (acceptLoss && source != null) {
                 // The gateways may know of what only the lost voter had.
                 AcceptLossCommand.send(admin, source)
                         .filter(LossAccepted::wasAny)

@@ -12,7 +12,6 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.runtime.config.ClusterConfig;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -32,34 +31,34 @@ class PieceWriterTest {
 
     @Test
     void rowsFromManyThreadsComeBackEachOnce() throws IOException {
-        BackupFolder backup = write(RowWriter.FIRST_WITH_PIECES);
+        BackupFolder backup = write();
 
         assertThat(folder.resolve(Piece.nameOf("a", 3))).exists();
         assertThat(rowsOf(backup)).containsExactlyInAnyOrderElementsOf(CHUNKS);
     }
 
     @Test
-    void beforeTheRaiseABackupIsAsTheLastReleaseWroteIt() throws IOException {
-        BackupFolder backup = write(RowWriter.FIRST_WITH_PIECES - 1);
-
-        assertThat(folder.toFile().list()).hasSize(4);
-        try (InputStream file = backup.open(BackupFiles.rowsOf("a"))) {
-            assertThat(RecordFile.versionOf(file, "a")).isEqualTo(4);
+    void aBackupWithAllOfASourcesRowsInOneFileIsStillRead() throws IOException {
+        BackupFolder backup = new BackupFolder(folder);
+        try (RecordFile<SavedRows> file = new RecordFile<>(backup.create(BackupFiles.rowsOf("a")), SavedRows.class)) {
+            for (SavedRows chunk : CHUNKS) {
+                file.append(chunk);
+            }
         }
-        assertThat(rowsOf(backup)).containsExactlyInAnyOrderElementsOf(CHUNKS);
+        assertThat(rowsOf(finish(backup))).containsExactlyInAnyOrderElementsOf(CHUNKS);
     }
 
     @Test
     void aPieceThatDoesNotReadBackFailsTheBackup() throws IOException {
         Files.createSymbolicLink(folder.resolve(Piece.nameOf("a", 2)), Path.of("/dev/null"));
 
-        assertThatThrownBy(() -> write(RowWriter.FIRST_WITH_PIECES)).hasMessageContaining("000002 is damaged");
+        assertThatThrownBy(() -> write()).hasMessageContaining("000002 is damaged");
         assertThat(folder.resolve(Checksums.FILE_NAME)).doesNotExist();
     }
 
     @Test
     void aPieceThatIsGoneIsMissedEvenIfItsChecksumHasGoneWithIt() throws IOException {
-        BackupFolder backup = write(RowWriter.FIRST_WITH_PIECES);
+        BackupFolder backup = write();
         Path sums = folder.resolve(Checksums.FILE_NAME);
         List<String> lines = Files.readAllLines(sums);
         for (int number = 1; number <= 3; number++) {
@@ -74,15 +73,19 @@ class PieceWriterTest {
         }
     }
 
-    private BackupFolder write(int version) throws IOException {
+    private BackupFolder write() throws IOException {
         BackupFolder backup = new BackupFolder(folder);
-        ClusterConfig.of(new Layout(List.of("a"), 2, 2, 2, 6543).nodes()).save(folder.resolve(BackupFiles.CONFIG));
-        try (RowWriter writer = RowWriter.of(backup, "a", version)) {
+        try (PieceWriter writer = new PieceWriter(backup, "a")) {
             SideBySide.run(CHUNKS.stream()
                     .<SideBySide.Task>map(chunk -> () -> writer.append(chunk))
                     .toList());
-            assertThat(writer.finish()).isEqualTo(writer instanceof PieceWriter ? CHUNKS.size() : 0);
+            assertThat(writer.finish()).isEqualTo(CHUNKS.size());
         }
+        return finish(backup);
+    }
+
+    private BackupFolder finish(BackupFolder backup) throws IOException {
+        ClusterConfig.of(new Layout(List.of("a"), 2, 2, 2, 6543).nodes()).save(folder.resolve(BackupFiles.CONFIG));
         backup.finish(new Manifest(Catalog.empty(List.of("a")).snapshot(), Frontier.parse("a:1"), 1), _ -> {});
         return backup;
     }

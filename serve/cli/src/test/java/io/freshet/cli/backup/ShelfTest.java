@@ -229,15 +229,28 @@ class ShelfTest {
     }
 
     private static void write(BucketBackup backup, ClusterConfig cluster, Content content) throws IOException {
-        // Half are in pieces, and half in one file.
-        try (RowWriter file = RowWriter.of(backup, "a", RowWriter.FIRST_WITH_PIECES - (int) (content.seed >>> 63))) {
-            Random random = new Random(content.seed);
-            for (int i = 0; i < content.rows; i++) {
-                file.append(new SavedRows(0, row(random)));
+        Random random = new Random(content.seed);
+        List<SavedRows> chunks = new ArrayList<>();
+        for (int i = 0; i < content.rows; i++) {
+            chunks.add(new SavedRows(0, row(random)));
+        }
+        // Two backups without rows would have one file of them, and could trade it.
+        chunks.add(new SavedRows((int) content.seed, RowBatch.EMPTY));
+        // Half are in pieces, and half in one file, as earlier releases wrote them.
+        if (content.seed >= 0) {
+            try (PieceWriter file = new PieceWriter(backup, "a")) {
+                for (SavedRows chunk : chunks) {
+                    file.append(chunk);
+                }
+                var _ = file.finish();
             }
-            // Two backups without rows would have one file of them, and could trade it.
-            file.append(new SavedRows((int) content.seed, RowBatch.EMPTY));
-            file.finish();
+        } else {
+            try (RecordFile<SavedRows> file =
+                    new RecordFile<>(backup.create(BackupFiles.rowsOf("a")), SavedRows.class)) {
+                for (SavedRows chunk : chunks) {
+                    file.append(chunk);
+                }
+            }
         }
         try (OutputStream out = backup.create(BackupFiles.CONFIG)) {
             out.write(cluster.toJson());

@@ -6,7 +6,6 @@ import io.freshet.catalog.Property.Eras;
 import io.freshet.catalog.Property.FormerSource;
 import io.freshet.catalog.ViewDef;
 import io.freshet.controller.client.ControllerClient;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -48,7 +47,7 @@ public record History(long base, Supplier<Catalog> catalogs) {
         boolean isRedefined = false;
         for (ViewDef view : views) {
             era = Math.max(era, Property.MadeIn.eraOf(view.relation(), catalog));
-            isRedefined |= ClusterVersion.spoken() >= 7 && wasRedefinedAt(frontier, view.relation(), catalog);
+            isRedefined |= wasRedefinedAt(frontier, view.relation(), catalog);
         }
         long distinction = lastDropAt(frontier, catalog) + era + (isRedefined ? 1 : 0);
         return distinction == 0 && (base == 0 || frontier.sources().stream().anyMatch(this::isBuiltIn))

@@ -1,6 +1,5 @@
 package io.freshet.gateway.query;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -106,10 +105,6 @@ public final class SerialReads {
                 .toList();
         if (due.isEmpty()) {
             return Futures.done();
-        }
-        if (ClusterVersion.spoken() < 7) {
-            throw refusal(
-                    "a SERIALIZABLE transaction that writes can't read a view until the cluster's version is raised");
         }
         long since = positionOf(source);
         // The conflict may come as late as the commit, so the next try is told now what to hold still.

@@ -7,7 +7,6 @@ import io.freshet.catalog.SourceOption;
 import io.freshet.connect.api.Connectors;
 import io.freshet.connect.api.GivenOptions;
 import io.freshet.connect.api.SourceAdmin;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
@@ -131,9 +130,6 @@ final class SourceChanges {
 
     /** The nodes come first, so nobody has the source without knowing where it is. */
     private CompletableFuture<Catalog> createBuiltIn(Job job, Bound.ManageSource bound) {
-        if (ClusterVersion.spoken() < 7) {
-            throw SqlException.unsupported("adding a built-in source before the cluster's version has been raised");
-        }
         String name = bound.statement().name();
         return job.offload(() -> {
                     connectors.builtIn().start(name);

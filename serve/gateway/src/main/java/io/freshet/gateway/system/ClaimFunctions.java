@@ -1,6 +1,5 @@
 package io.freshet.gateway.system;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.value.ValueType;
@@ -19,11 +18,6 @@ public final class ClaimFunctions {
     static final Set<String> NAMES = Set.of(CLAIM, CLAIM_VALUES, CLAIMS);
 
     private ClaimFunctions() {}
-
-    /** An earlier release could not read a plain view that calls them. */
-    static boolean areIn(String schema) {
-        return schema.equals("freshet") && ClusterVersion.spoken() >= 7;
-    }
 
     static void defineAll() {
         SystemFunctions.define(

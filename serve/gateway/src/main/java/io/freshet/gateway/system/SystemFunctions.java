@@ -156,12 +156,11 @@ public final class SystemFunctions {
 
     static Optional<SessionFunction> signature(String schema, String name, int arguments) {
         return Optional.ofNullable(
-                        (ClaimFunctions.NAMES.contains(name)
-                                                ? ClaimFunctions.areIn(schema)
-                                                : schema.equals(
-                                                        name.equals(SourceFunctions.WAIT_FOR)
-                                                                ? "freshet"
-                                                                : "pg_catalog"))
+                        schema.equals(
+                                                ClaimFunctions.NAMES.contains(name)
+                                                                || name.equals(SourceFunctions.WAIT_FOR)
+                                                        ? "freshet"
+                                                        : "pg_catalog")
                                         && !name.startsWith("$")
                                 ? FUNCTIONS.get(name + "/" + arguments)
                                 : null)

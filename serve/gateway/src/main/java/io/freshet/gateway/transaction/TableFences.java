@@ -2,7 +2,6 @@ package io.freshet.gateway.transaction;
 
 import io.freshet.catalog.Catalog;
 import io.freshet.catalog.CatalogChange;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
@@ -14,7 +13,6 @@ import io.freshet.source.Operation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -123,12 +121,10 @@ final class TableFences {
 
     private CompletableFuture<Optional<Long>> release(Operation.Fence fence, TableDef table) {
         // The table may have gone on to another transaction's migration by now.
-        Long asked = ClusterVersion.spoken() >= 7 ? fence.joint() : null;
-        boolean isOwn =
-                asked != null || Objects.equals(fence.joint(), table.notes().joint());
+
         return cluster.writer(table.source())
-                .tellAndCount(new Operation.Alter(table, asked))
-                .thenApply(told -> told.map(position -> isOwn ? position : 0));
+                .tellAndCount(new Operation.Alter(table, fence.joint()))
+                .thenApply(told -> told.map(position -> fence.joint() != null ? position : 0));
     }
 
     /** After the commit of a joint transaction, gives the position of its rows. If the source no longer knows that, it gives a later one. */

@@ -2,7 +2,6 @@ package io.freshet.sinks.kafka;
 
 import io.freshet.catalog.SinkDef;
 import io.freshet.connect.api.SealedPasswords;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.kafka.access.BrokerAccess;
@@ -26,11 +25,6 @@ public final class KafkaOptions {
                     SqlState.INVALID_PARAMETER_VALUE,
                     "\"topic\" must be 1 to " + MAX_TOPIC_LENGTH + " letters, digits, '.', '_' and '-', and not end in "
                             + TopicProgress.SUFFIX);
-        }
-        if (access.needsVersion7() && ClusterVersion.spoken() < 7) {
-            throw new SqlException(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    "client certificates and OAuth need cluster version 7: finish the upgrade first");
         }
         return new SinkDef.Topic(
                 access.brokers(),

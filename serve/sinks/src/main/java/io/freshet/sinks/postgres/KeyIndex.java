@@ -3,7 +3,6 @@ package io.freshet.sinks.postgres;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.Hashing;
 import io.freshet.sinks.postgres.TableLayout.Index;
 import io.freshet.sinks.postgres.TargetTable.Column;
@@ -26,7 +25,6 @@ record KeyIndex(TargetTable table) {
     private static final String PREFIX = "freshet_key_";
 
     /** A holder of an earlier version would take an index of hashes for that of another key. */
-    private static final int FIRST_HASHING_VERSION = 7;
 
     /** A B-tree's entry may have 2,704 bytes, and its header is smaller than a row's. */
     private static final int LONGEST_KEY_BYTES = 2700;
@@ -70,8 +68,7 @@ record KeyIndex(TargetTable table) {
 
     /** Whether a load could make room for a key that is too long. */
     boolean mayBecomeHashed() {
-        return ClusterVersion.spoken() >= FIRST_HASHING_VERSION
-                && table.layout().isOwned()
+        return table.layout().isOwned()
                 && table.layout().partitionKey().isEmpty()
                 && table.key().stream().anyMatch(column -> !hashesOf(column).isEmpty())
                 && !isHashed()

@@ -7,7 +7,6 @@ import io.freshet.connect.api.ReusedPositions;
 import io.freshet.connect.api.SourceStatus;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.core.Check;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.runtime.Env;
@@ -133,7 +132,6 @@ public final class CaptureClient implements CaptureLog {
     public void judge(byte[] readings, Consumer<Verdict> callback) {
         long id = nextId++;
         judgedAtNanos = env.nanoTime();
-        startWatchingBig();
         if (link.send(new CaptureProtocol.Judge(id, readings))) {
             judging.put(id, callback);
         } else {
@@ -161,9 +159,8 @@ public final class CaptureClient implements CaptureLog {
         startWatchingBig();
     }
 
-    /** It is tried with each pair of readings too, since the cluster's version may rise during a session. */
     private void startWatchingBig() {
-        if (!isWatchingBig && onBigTransactions != null && ClusterVersion.spoken() >= 7) {
+        if (!isWatchingBig && onBigTransactions != null) {
             isWatchingBig = link.send(new CaptureProtocol.WatchBigTransactions());
         }
     }

@@ -6,7 +6,6 @@ import io.freshet.connect.api.ReusedPositions;
 import io.freshet.connect.api.SourceStatus;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.core.codec.Replaces;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.ForwardingEnv;
@@ -53,7 +52,6 @@ public final class CaptureProtocol {
 
     /** Asks for {@link BigTransactions}, for the rest of the session. */
     @Tag(150)
-    @Since(7)
     record WatchBigTransactions() implements Request {}
 
     @Tag(2)
@@ -65,21 +63,17 @@ public final class CaptureProtocol {
 
     /** Asks where the log stands. Any leader's answer will do, since what it has applied is committed. */
     @Tag(200)
-    @Since(7)
     record ReadCursor(long id) implements Request {}
 
     /** Asks for the next piece of the session's image, which the first such request takes. */
     @Tag(201)
-    @Since(7)
     record Save() implements Request {}
 
     /** It is answered only while the source is on hold. */
     @Tag(202)
-    @Since(7)
     record Load(SavedLog piece) implements Request {}
 
     @Tag(203)
-    @Since(7)
     record Expire(ExpiryOrder order) implements Request {}
 
     public sealed interface Reply {}
@@ -88,7 +82,6 @@ public final class CaptureProtocol {
     record Judged(long id, SourceProbe.Verdict verdict) implements Reply {}
 
     @Tag(150)
-    @Since(7)
     record BigTransactions(List<BigTransaction> open) implements Reply {}
 
     @Tag(2)
@@ -102,14 +95,11 @@ public final class CaptureProtocol {
     record HistoryChecked(long id, @Nullable ReusedPositions reused) implements Reply {}
 
     @Tag(200)
-    @Since(7)
     record CursorRead(long id, long head, @Nullable Cursor cursor) implements Reply {}
 
     @Tag(201)
-    @Since(7)
     record Saved(SavedLog piece) implements Reply {}
 
     @Tag(202)
-    @Since(7)
     record Loaded() implements Reply {}
 }

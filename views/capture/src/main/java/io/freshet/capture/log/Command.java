@@ -3,9 +3,7 @@ package io.freshet.capture.log;
 import io.freshet.connect.api.Cursor;
 import io.freshet.connect.api.Edits;
 import io.freshet.connect.api.KeyBound;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.codec.Codec;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.TableDef;
 import io.freshet.source.log.RowBlock;
@@ -33,10 +31,10 @@ public sealed interface Command {
             byte[] edits,
             long upto,
             @Nullable Cursor cursor,
-            @Since(7) @Nullable Boolean marksSpoiling)
+            @Nullable Boolean marksSpoiling)
             implements Command {
         public Commits(long[] positions, int[] ids, int[] ends, byte[] edits, long upto, @Nullable Cursor cursor) {
-            this(positions, ids, ends, edits, upto, cursor, ClusterVersion.spoken() >= 7 ? Boolean.TRUE : null);
+            this(positions, ids, ends, edits, upto, cursor, true);
         }
 
         /** With more edits at {@code upto}: in the transaction that is there, or else in one of their own. */
@@ -156,6 +154,5 @@ public sealed interface Command {
 
     /** The log has had a segment's rows up to a key, or with null all of them. It counts those since the last such command. */
     @Tag(30)
-    @Since(7)
     record CopiedUpto(long copy, long segment, @Nullable KeyBound upto, long rows, long rowsLeft) implements Command {}
 }

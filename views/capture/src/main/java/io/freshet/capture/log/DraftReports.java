@@ -1,6 +1,5 @@
 package io.freshet.capture.log;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.runtime.config.ClusterSetting;
@@ -47,9 +46,7 @@ final class DraftReports {
 
     /** @param number its place among this leadership's commands */
     void onAppended(long number) {
-        if (ClusterVersion.spoken() >= 7) {
-            safeFrom = Math.min(safeFrom, number + 1);
-        }
+        safeFrom = Math.min(safeFrom, number + 1);
     }
 
     void onApplied(long number, Command command, @Nullable LogEntry entry, Database database) {

@@ -16,18 +16,6 @@ record EarlierPartCopy(
         long read,
         long rows)
         implements EarlierForm<PartCopy> {
-    EarlierPartCopy(PartCopy copy) {
-        this(
-                copy.id(),
-                copy.tableId(),
-                copy.part(),
-                copy.beside(),
-                copy.inTable(),
-                copy.since(),
-                copy.done(),
-                copy.read(),
-                copy.rows());
-    }
 
     @Override
     public PartCopy converted() {

@@ -15,14 +15,6 @@ record EarlierReadings(long id, Timeline timeline, long first, long othersFirst,
 
     private record Rest(Timeline timeline, long first, long othersFirst, Visibility visibility, long second) {}
 
-    EarlierReadings(CaptureProtocol.Judge request) {
-        this(request.id(), REST.decode(request.readings()));
-    }
-
-    private EarlierReadings(long id, Rest rest) {
-        this(id, rest.timeline, rest.first, rest.othersFirst, rest.visibility, rest.second);
-    }
-
     @Override
     public CaptureProtocol.Judge converted() {
         return new CaptureProtocol.Judge(id, REST.encode(new Rest(timeline, first, othersFirst, visibility, second)));

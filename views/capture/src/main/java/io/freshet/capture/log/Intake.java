@@ -5,7 +5,6 @@ import io.freshet.connect.api.SourceStatus;
 import io.freshet.connect.api.Standing;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.core.Check;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
@@ -284,10 +283,6 @@ public final class Intake {
     }
 
     void onDeposed() {
-        if (ClusterVersion.spoken() < 7) {
-            stop();
-            return;
-        }
         feeds.stop();
         givingUp = env.schedule(CLAIM_PATIENCE, this::stop);
         claim(givingUp);

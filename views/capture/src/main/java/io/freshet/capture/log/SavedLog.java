@@ -1,13 +1,11 @@
 package io.freshet.capture.log;
 
 import io.freshet.connect.api.Cursor;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.TableDef;
 import org.jspecify.annotations.Nullable;
 
 /** A piece of a log's state, as a backup keeps it where the upstream may no longer have the rows. Loading one twice does no harm. */
-@Since(7)
 public sealed interface SavedLog {
     @Tag(1)
     record Defined(TableDef table) implements SavedLog {}

@@ -6,7 +6,6 @@ import io.freshet.connect.api.RecentLog;
 import io.freshet.connect.api.SourceStatus;
 import io.freshet.connect.api.Standing;
 import io.freshet.core.Check;
-import io.freshet.core.ClusterVersion;
 import io.freshet.runtime.net.Link;
 import io.freshet.source.SourceProbe.Verdict;
 import java.util.ArrayList;
@@ -132,7 +131,7 @@ final class Verdicts {
                 Check.that(second <= log.standing().head(), "a reading was found at %d, beyond the head", second);
                 long knownAfter = Math.max(recent.knownAfter(), soundFrom);
                 if (stoodAt.isPresent() && second >= knownAfter && isSound(stoodAt.getAsLong(), knownAfter)) {
-                    yield ClusterVersion.spoken() >= 7 ? new Verdict.StoodAt(stoodAt.getAsLong()) : new Verdict.Stood();
+                    yield new Verdict.StoodAt(stoodAt.getAsLong());
                 }
                 yield isSound(second, knownAfter) ? new Verdict.MovedTo(second) : new Verdict.Moved();
             }

@@ -2,7 +2,6 @@ package io.freshet.controller.client;
 
 import io.freshet.catalog.ViewDef;
 import io.freshet.controller.protocol.Watch;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
@@ -58,9 +57,7 @@ final class FutureTime {
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "view \"" + view.name() + "\" can't be read, because its now() is at " + text(shown.timeMicros())
                             + " and the clocks have been set back to " + text(now.getAsLong())
-                            + (ClusterVersion.spoken() >= 7
-                                    ? ". It will be right within about half a minute"
-                                    : ". Wait until they reach it, or raise the cluster's version"));
+                            + ". It will be right within about half a minute");
         }
     }
 

@@ -1,7 +1,5 @@
 package io.freshet.controller.load;
 
-import io.freshet.core.ClusterVersion;
-import io.freshet.core.codec.Since;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -12,8 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param costliest null before version 7
  */
-public record ViewShares(
-        int[] state, int[] work, @Since(7) @Nullable Costliest costliest) {
+public record ViewShares(int[] state, int[] work, @Nullable Costliest costliest) {
     /**
      * The operator that takes most of each view's work.
      *
@@ -34,10 +31,7 @@ public record ViewShares(
         int[] places = costliest.stream()
                 .mapToInt(each -> each.map(descriptions::indexOf).orElse(-1))
                 .toArray();
-        return new ViewShares(
-                millionths(state),
-                millionths(work),
-                ClusterVersion.spoken() >= 7 ? new Costliest(descriptions, places) : null);
+        return new ViewShares(millionths(state), millionths(work), new Costliest(descriptions, places));
     }
 
     private static int[] millionths(double[] fractions) {

@@ -1,7 +1,6 @@
 package io.freshet.controller.moments;
 
 import io.freshet.controller.protocol.Watch;
-import io.freshet.core.ClusterVersion;
 import java.time.Instant;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
@@ -95,9 +94,7 @@ public final class MomentClock {
         if (aheadMicros.getAsLong() > LEAP_MICROS) {
             return new Watch.TimeCheck.Ahead(clocksMicros);
         }
-        return hasGoneBack() && ClusterVersion.spoken() >= 7
-                ? new Watch.TimeCheck.WentBack(clocksMicros)
-                : new Watch.TimeCheck.NotAhead();
+        return hasGoneBack() ? new Watch.TimeCheck.WentBack(clocksMicros) : new Watch.TimeCheck.NotAhead();
     }
 
     /** What stands for the last reading in a frontier. */
@@ -169,7 +166,7 @@ public final class MomentClock {
         }
         return gapMicros < 0
                 ? Watch.CLOCKS + ", which have been set back" + time
-                        + (-gapMicros > MOST_AWAITED_MICROS && ClusterVersion.spoken() >= 7
+                        + (-gapMicros > MOST_AWAITED_MICROS
                                 ? ", and follows once that has lasted " + DOUBT_BACK_MICROS / 1_000_000 + " s"
                                 : ", and goes on at a tenth of its pace until they reach it." + WAY_OUT)
                 : Watch.CLOCKS + ", which have leapt forward" + time + ", and follows once the leap has lasted "
@@ -203,7 +200,7 @@ public final class MomentClock {
         // The log is further if a view was created just before the time would have been set back.
         timeMicros = wasBack ? next : Math.max(next, log.timeMicros());
         long ahead = timeMicros - target;
-        boolean mustGoBack = ahead > MOST_AWAITED_MICROS && machines.isWellWitnessed() && ClusterVersion.spoken() >= 7;
+        boolean mustGoBack = ahead > MOST_AWAITED_MICROS && machines.isWellWitnessed();
         boolean goesBack = doubtBack.lastingPartOf(mustGoBack ? ahead : 0, readAtTick) > 0;
         boolean startsAgain = ahead > LEAP_MICROS && !isRead.getAsBoolean();
         if (goesBack || startsAgain) {

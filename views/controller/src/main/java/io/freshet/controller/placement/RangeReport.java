@@ -1,6 +1,5 @@
 package io.freshet.controller.placement;
 
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +20,8 @@ public record RangeReport(
         @Nullable String waitingFor,
         @Nullable String awaitedPeer,
         List<Long> dropped,
-        @Since(7) @Nullable Readiness readiness,
-        @Since(7) @Nullable Foreseen foreseen) {
+        @Nullable Readiness readiness,
+        @Nullable Foreseen foreseen) {
     /** Why a range fails whose disk has let it down. The controller goes by these words, which every release uses. */
     public static final String BAD_DISK = "its worker's disk is full or failing";
 

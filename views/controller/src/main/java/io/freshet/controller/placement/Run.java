@@ -2,7 +2,6 @@ package io.freshet.controller.placement;
 
 import io.freshet.controller.load.HotKey;
 import io.freshet.core.Moment;
-import io.freshet.core.codec.Since;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;
 import java.util.List;
@@ -39,7 +38,7 @@ public record Run(
         @Nullable Long resumes,
         @Nullable Integer sliceCount,
         @Nullable Origin origin,
-        @Since(7) @Nullable Upcoming prepares) {
+        @Nullable Upcoming prepares) {
     /** A run of one key range, and its worker. */
     public record Origin(long run, String worker) {}
 

@@ -2,10 +2,8 @@ package io.freshet.controller.protocol;
 
 import io.freshet.catalog.CatalogDelta;
 import io.freshet.consensus.Bookmark;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.codec.Codec;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.net.Protocol;
@@ -66,15 +64,12 @@ public final class Watch {
 
     /** The same, encoded once for all gateways. */
     @Tag(260)
-    @Since(7)
     @SuppressWarnings("ArrayRecordComponent") // It is never changed or compared.
     public record EncodedChange(byte[] encoded) implements Event {
         private static final Codec<CatalogChanged> CODEC = Codec.of(CatalogChanged.class);
 
-        /** In the form that the cluster's version allows. */
         public static Event of(CatalogDelta delta) {
-            CatalogChanged change = new CatalogChanged(delta);
-            return ClusterVersion.spoken() >= 7 ? new EncodedChange(CODEC.encode(change)) : change;
+            return new EncodedChange(CODEC.encode(new CatalogChanged(delta)));
         }
 
         public CatalogDelta delta() {
@@ -109,7 +104,6 @@ public final class Watch {
 
         /** It has gone back to the clocks, which show this. Only views that have yet to get there are ahead. */
         @Tag(4)
-        @Since(7)
         record WentBack(long clocksMicros) implements TimeCheck {}
     }
 

@@ -7,7 +7,6 @@ import io.freshet.controller.placement.RangeReport;
 import io.freshet.controller.placement.Run;
 import io.freshet.controller.placement.SavedRange;
 import io.freshet.controller.placement.WorkerId;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.runtime.health.Health;
 import io.freshet.runtime.net.Protocol;
@@ -65,8 +64,8 @@ public final class Work {
             long run,
             long rank,
             List<Long> dropped,
-            @Since(7) @Nullable Cover cover,
-            @Since(7) @Nullable Part part) {}
+            @Nullable Cover cover,
+            @Nullable Part part) {}
 
     /** A run's part in keeping a costly view from holding up the others of its group. */
     public enum Cover {

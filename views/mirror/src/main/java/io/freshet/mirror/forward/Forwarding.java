@@ -3,7 +3,6 @@ package io.freshet.mirror.forward;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.core.row.RowBatch;
 import io.freshet.expr.Expr;
@@ -55,7 +54,6 @@ final class Forwarding {
 
     /** A subscription whose steps are {@linkplain io.freshet.mirror.SubscriptionRequest.Steps#TRACKED tracked}. */
     @Tag(220)
-    @Since(7)
     record Track(Subscribe subscription) implements Wish {}
 
     sealed interface Reply {}
@@ -74,7 +72,6 @@ final class Forwarding {
      * @param unbroken the places of the deliveries that are {@linkplain io.freshet.mirror.Update#isUnbroken unbroken}
      */
     @Tag(220)
-    @Since(7)
     record TrackedUpdates(Updates updates, List<Integer> unbroken, List<Reached> reached) implements Reply {}
 
     /** Every tracked subscription of the view has been sent all up to the moment, but for those with these ids. */

@@ -2,7 +2,6 @@ package io.freshet.mirror.forward;
 
 import io.freshet.catalog.Catalog;
 import io.freshet.catalog.ViewDef;
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.expr.Expr;
@@ -83,12 +82,7 @@ public final class ForwardingMirror implements Mirror {
 
     @Override
     public Subscription subscribe(SubscriptionRequest request, Runnable onReady) {
-        boolean mayForward = switch (request.steps()) {
-            case MERGED -> true;
-            case TRACKED -> ClusterVersion.spoken() >= 7;
-            case EVERY -> false;
-        };
-        if (!mayForward || isLocal(request.view(), request.filter())) {
+        if (request.steps() == SubscriptionRequest.Steps.EVERY || isLocal(request.view(), request.filter())) {
             return local.subscribe(request, onReady);
         }
         ForwardedSubscription subscription = new ForwardedSubscription(forwarder, own, leaders, request, onReady);

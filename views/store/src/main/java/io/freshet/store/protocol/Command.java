@@ -4,7 +4,6 @@ import io.freshet.consensus.Bookmark;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.Tombstones;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.store.ViewRef;
 import java.util.Arrays;
@@ -239,7 +238,6 @@ public sealed interface Command {
      * while any holder goes on with the views. It ends any earlier fork of them.
      */
     @Tag(160)
-    @Since(7)
     record Fork(long run, long[] views) implements Command {}
 
     /**
@@ -249,6 +247,5 @@ public sealed interface Command {
      * @param version where the drafts must stand
      */
     @Tag(161)
-    @Since(7)
     record Switch(FencingToken token, long version, long rank) implements Leased {}
 }

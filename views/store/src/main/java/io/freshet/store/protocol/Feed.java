@@ -3,7 +3,6 @@ package io.freshet.store.protocol;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.Tombstones;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.core.row.RowBatch;
 import io.freshet.runtime.net.Protocol;
@@ -56,7 +55,6 @@ public final class Feed {
 
     /** One {@link Ahead} has been dealt with, and the mirror's sorting is keeping up. */
     @Tag(160)
-    @Since(7)
     public record TakenAhead() implements Request {}
 
     public sealed interface Event {}
@@ -82,7 +80,6 @@ public final class Feed {
 
     /** Parts of forks that have yet to be switched. They have a window of their own, so nothing that readers await is behind them. */
     @Tag(160)
-    @Since(7)
     public record Ahead(List<Item> items) implements Event {}
 
     public sealed interface Item {
@@ -123,17 +120,14 @@ public final class Feed {
      * @param index its place, from 0. The first part voids any earlier ones.
      */
     @Tag(160)
-    @Since(7)
     public record ForkPart(int handle, int index, RowBatch rows) implements Item {}
 
     /** Like {@link Sum}, for the parts of the fork. */
     @Tag(161)
-    @Since(7)
     public record Switched(int handle, Moment moment) implements Item {}
 
     /** The fork's parts are void. */
     @Tag(162)
-    @Since(7)
     public record ForkEnded(int handle) implements Item {}
 
     /**

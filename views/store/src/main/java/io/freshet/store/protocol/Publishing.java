@@ -1,6 +1,5 @@
 package io.freshet.store.protocol;
 
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.runtime.net.Protocol;
 import java.util.List;
@@ -36,7 +35,6 @@ public final class Publishing {
      * @param settling whether it has taken all of the big change, and wants to know how far the mirrors are
      */
     @Tag(160)
-    @Since(7)
     public record Forking(FencingToken token, boolean settling) implements Request {}
 
     public sealed interface Reply {}
@@ -56,7 +54,7 @@ public final class Publishing {
     public record Report(
             @Nullable List<long[]> cohorts,
             List<Standing> standings,
-            @Since(7) @Nullable ForkStanding fork) implements Reply {}
+            @Nullable ForkStanding fork) implements Reply {}
 
     /**
      * A fork as runs see it.

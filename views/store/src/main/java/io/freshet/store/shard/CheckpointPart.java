@@ -2,7 +2,6 @@ package io.freshet.store.shard;
 
 import io.freshet.core.Moment;
 import io.freshet.core.codec.Codec;
-import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.storage.MapPiece;
 import io.freshet.store.ViewRef;
@@ -65,12 +64,10 @@ sealed interface CheckpointPart {
 
     /** Its drafts are the views' contents with the rows that follow. */
     @Tag(160)
-    @Since(7)
     record SavedFork(FencingToken token, long run, Fork.Place place, long uses, long[] views)
             implements CheckpointPart {}
 
     @Tag(161)
-    @Since(7)
     record ForkRows(FencingToken token, ViewDelta rows) implements CheckpointPart {}
 
     @Tag(8)
