@@ -65,9 +65,20 @@ public final class Dataflow {
         return new Dataflow(program, views.stream().map(ViewDef::id).toList(), ranges);
     }
 
-    /** Throws the {@link io.freshet.core.SqlException} that compiling any group with this view would. */
+    /** Throws what compiling any group with this view would. It runs every pass, with the views that this one reads as tables. */
     public static void check(ViewDef view) {
-        Lowering.alone(new Graph(), view.plan());
+        Graph graph = new Graph();
+        Node result = Lowering.requireShort(
+                new Lowering(graph, List.of()).lower(view.pinned().plan()));
+        Hints hints = Hints.ofRows(Map.of());
+        var _ = Optimizer.optimize(
+                graph,
+                Time.replaceNow(graph, List.of(result)),
+                List.of(),
+                2,
+                hints,
+                hints::sizeOf,
+                EnumSet.allOf(Technique.class));
     }
 
     /** The tables to feed, in the cheapest order for a first fill. */

@@ -22,6 +22,7 @@ public final class Node {
     private final int stage;
     private final BitSet failing;
     private final List<Set<Integer>> uniqueKeys;
+    private final Set<Integer> loops;
 
     Node(int id, Op op, List<Node> inputs) {
         this.id = id;
@@ -33,6 +34,7 @@ public final class Node {
         this.stage = inputs.stream().mapToInt(Node::stage).max().orElse(0) + (exchanges ? 1 : 0);
         this.failing = facts == null ? Facts.failingColumns(op, inputs) : facts.failing;
         this.uniqueKeys = facts == null ? Facts.uniqueKeys(op, inputs) : facts.uniqueKeys;
+        this.loops = Loops.around(op, inputs);
     }
 
     /** This node or, for a {@link Op.GroupJoin}, a join over an aggregate that give the same. No graph has those two. */
@@ -79,6 +81,11 @@ public final class Node {
         return stage;
     }
 
+    /** Whether it lies between a recursion's feedback and its fixpoint, and so gets changes in every round. */
+    public boolean isInLoop() {
+        return !loops.isEmpty();
+    }
+
     public Expr column(int index) {
         return new Expr.Column(index, types.get(index));
     }
@@ -100,6 +107,10 @@ public final class Node {
     /** Whether this node sets a column to a literal. */
     public boolean isConstant(int column) {
         return op instanceof Op.Project project && project.outputs().get(column) instanceof Expr.Literal;
+    }
+
+    Set<Integer> loops() {
+        return loops;
     }
 
     BitSet failing() {

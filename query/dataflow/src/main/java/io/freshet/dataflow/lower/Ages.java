@@ -26,6 +26,7 @@ final class Ages {
     private static final long MAX_SPAN_DAYS = 1_000_000;
 
     private static final Set<String> RISING = Set.of("floor", "ceil", "ceiling", "round", "trunc", "+", "-");
+    private static final Set<TypeKind> FRACTIONS = Set.of(TypeKind.NUMERIC, TypeKind.FLOAT4, TypeKind.FLOAT8);
     private static final Set<String> RISING_FIELDS = Set.of("epoch", "day", "days");
 
     /** {@code time - value}, or with {@code ahead} the other way round. Both have one kind of type. */
@@ -139,10 +140,15 @@ final class Ages {
         boolean rises = arguments.size() == 1
                 ? RISING.contains(name) && !name.equals("-")
                 : arguments.getLast() instanceof Expr.Literal operand
-                        && (RISING.contains(name)
-                                || (name.matches("[*/]")
-                                        && isTrue(new Resolver().operator(">", operand, Exprs.int4(0)), false)));
+                        && (RISING.contains(name) || (name.matches("[*/]") && isPositive(operand)));
         return rises ? ageWithin(arguments.getFirst()) : Optional.empty();
+    }
+
+    /** A constant of money counts as not positive, since it can't be compared with a plain zero. */
+    private static boolean isPositive(Expr.Literal constant) {
+        TypeKind kind = constant.type().kind();
+        return (kind.isInteger() || FRACTIONS.contains(kind))
+                && isTrue(new Resolver().operator(">", constant, Exprs.int4(0)), false);
     }
 
     /** Finds the least age at which the verdict turns by trying ages, so that rounding in the measure can't matter. */

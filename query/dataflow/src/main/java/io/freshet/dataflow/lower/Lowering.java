@@ -63,11 +63,13 @@ public final class Lowering {
         return result;
     }
 
-    /**
-     * Lowers a plan on its own, and refuses one whose longest chain of operators is past the limit.
-     */
+    /** Lowers a plan on its own, for inputs that never change. */
     public static Node alone(Graph graph, Plan plan) {
-        Node root = new Lowering(graph, List.of(), false).lower(plan);
+        return requireShort(new Lowering(graph, List.of(), false).lower(plan));
+    }
+
+    /** Refuses a result whose longest chain of operators is past the limit. */
+    public static Node requireShort(Node root) {
         Map<Node, Integer> lengths = new HashMap<>();
         for (Node node : Graph.reachable(List.of(root))) {
             int length = 1

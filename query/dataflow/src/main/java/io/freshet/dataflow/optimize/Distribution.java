@@ -10,7 +10,6 @@ import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.plan.JoinKind;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,8 +41,6 @@ final class Distribution {
     private final Set<Technique> techniques;
     /** A node that isn't here may have its rows anywhere. */
     private final Map<Node, Placement> placements = new HashMap<>();
-    /** The nodes between a recursion's feedback and its fixpoint. */
-    private final Set<Node> inLoop = new HashSet<>();
 
     private int copies;
 
@@ -55,8 +52,9 @@ final class Distribution {
     }
 
     Node place(Node node, List<Node> inputs) {
-        if (node.op() instanceof Op.Feedback || inputs.stream().anyMatch(inLoop::contains)) {
-            return placeInLoop(node, inputs);
+        if (node.isInLoop() || inputs.stream().anyMatch(Node::isInLoop)) {
+            // A loop goes round without waiting for a stage.
+            return inOneRange(node, inputs);
         }
         if (!(node.op() instanceof Op.Project || node.op() instanceof Op.Filter || node.op() instanceof Op.Output)
                 && inputs.stream().anyMatch(input -> input.stage() >= MAX_STAGE)) {
@@ -77,15 +75,6 @@ final class Distribution {
                 yield placed(graph.add(node.op(), inputs), alike ? placementOf(inputs.getFirst()) : Optional.empty());
             }
         };
-    }
-
-    /** A loop goes round without waiting for a stage, so all that it reads is brought to one range. */
-    private Node placeInLoop(Node node, List<Node> inputs) {
-        Node result = inOneRange(node, inputs);
-        if (!(node.op() instanceof Op.Fixpoint)) {
-            inLoop.add(result);
-        }
-        return result;
     }
 
     private Node inOneRange(Node node, List<Node> inputs) {

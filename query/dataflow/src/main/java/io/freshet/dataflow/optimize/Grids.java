@@ -81,6 +81,8 @@ final class Grids {
         int bigger =
                 estimates.rows(joined.input()) >= estimates.rows(joined.inputs().getLast()) ? 0 : 1;
         return Stream.of(bigger, 1 - bigger)
+                // The levels are an aggregate of the shapes.
+                .filter(side -> !joined.inputs().get(1 - side).isInLoop())
                 .flatMap(side -> {
                     IntPredicate ofPoints = column -> (column < joined.input().width()) == (side == 0);
                     return found.stream()
