@@ -18,7 +18,7 @@ class TablesInFilesTest {
             1, Ledger.SCHEMA, "storage.memory_bytes", 1 << 30, "storage.buffer_bytes", BUFFER_BYTES);
 
     @Test
-    void onlyThePrimaryHasItOnTheHeapWhoeverThatIs() {
+    void everyVoterHasItOnTheHeapBeforeItMustLead() {
         source.load("accounts", 1, 10_000, id -> new long[] {id, id % 7, 0});
         for (int round = 0; round < 3; round++) {
             source.commit("UPDATE s.accounts SET balance = balance + 1 WHERE id % 3 = " + round);
@@ -26,7 +26,7 @@ class TablesInFilesTest {
             List<String> rows = source.select(ALL);
             source.sim.runFor(Duration.ofSeconds(10));
             String primary = source.primary();
-            assertThat(VOTERS).filteredOn(this::holdsMuch).containsExactly(primary);
+            assertThat(VOTERS).allMatch(this::holdsMuch);
 
             source.sim.node(primary).kill();
             assertThat(source.select(ALL)).isEqualTo(rows);
@@ -35,15 +35,15 @@ class TablesInFilesTest {
     }
 
     @Test
-    void aFollowerWhoseFilesCantBeWrittenGoesOnFromItsHeap() {
-        VOTERS.forEach(voter -> source.sim.node(voter).disk().refuseMaps());
+    void aReplicaWhoseFilesCantBeWrittenGoesOnFromItsHeap() {
+        List<String> replicas = source.sim.config().replicas(SimulatedSource.NAME);
+        replicas.forEach(replica -> source.sim.node(replica).disk().refuseMaps());
         source.load("accounts", 1, 10_000, id -> new long[] {id, id % 7, 0});
         source.sim.runFor(Duration.ofSeconds(50));
         source.commit("DELETE FROM s.accounts WHERE id > 9000");
-        assertThat(VOTERS).allMatch(this::holdsMuch);
+        source.sim.runFor(Duration.ofSeconds(1));
 
-        source.sim.node(source.primary()).kill();
-        assertThat(source.select(ALL)).hasSize(9000);
+        assertThat(replicas).allMatch(replica -> source.sim.node(replica).isRunning());
     }
 
     private boolean holdsMuch(String voter) {

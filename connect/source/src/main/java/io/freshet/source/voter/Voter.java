@@ -48,8 +48,8 @@ public final class Voter implements StateMachine<LogPoint> {
         this.group = ReplicatedGroup.start(env, this);
         this.housekeeper =
                 new Housekeeper(env, group.storage(), () -> database, () -> primary == null || primary.admitsMerge());
-        group.storage().keepInFiles(visitor -> forEachBaseIf(primary == null, visitor));
-        group.storage().keepOnHeap(visitor -> forEachBaseIf(primary != null, visitor));
+        // A follower never searches its tables, but may have to take the full load at any moment.
+        group.storage().keepOnHeap(visitor -> database.forEachBase(visitor));
         group.serveWriters(WriterProtocol.PROTOCOL, link -> primary().acceptWriter(link));
         group.serve(ProbeProtocol.PROTOCOL, link -> primary().acceptProbe(link));
         group.serve(WitnessProtocol.PROTOCOL, link -> primary().acceptWitness(link));
@@ -121,12 +121,6 @@ public final class Voter implements StateMachine<LogPoint> {
     public void onLeadershipLost() {
         primary().stop();
         primary = null;
-    }
-
-    private void forEachBaseIf(boolean condition, Consumer<SpillingMap> visitor) {
-        if (condition) {
-            database.forEachBase(visitor);
-        }
     }
 
     private static Database emptyDatabase(Env env) {
