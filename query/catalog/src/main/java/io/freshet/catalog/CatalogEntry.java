@@ -1,6 +1,7 @@
 package io.freshet.catalog;
 
 import io.freshet.catalog.access.RoleDef;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.TableDef;
 
@@ -87,6 +88,9 @@ public sealed interface CatalogEntry
         EXPIRY,
         @Tag(201)
         ROLLUP,
+        @Since(8)
+        @Tag(202)
+        ROLLUP_QUERY,
         @Tag(250)
         BACKUPS,
         @Tag(33)

@@ -170,6 +170,20 @@ public sealed interface Property extends CatalogEntry {
         }
     }
 
+    /** A {@link Rollup}'s query as it was bound, from which its text can be written again. Rollups from before version 8 have none. */
+    @Since(8)
+    @Tag(202)
+    record RollupQuery(long object, ViewDef query) implements Property {
+        public static Optional<RollupQuery> of(long relation, Catalog catalog) {
+            return Optional.ofNullable((RollupQuery) catalog.property(Kind.ROLLUP_QUERY, relation, ""));
+        }
+
+        @Override
+        public Key key() {
+            return new Key(Kind.ROLLUP_QUERY, object);
+        }
+    }
+
     /** A privilege was revoked from the object's owner. On a role, it is the default for the relations that the role makes. */
     @Tag(97)
     record Renounced(long object, Privilege privilege) implements Property {

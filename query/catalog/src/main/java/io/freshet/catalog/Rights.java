@@ -23,7 +23,7 @@ public final class Rights {
 
     private volatile @Nullable SwappedInputs swappedInputs;
 
-    /** The views whose owners may no longer read all that they are made of, and those that are made of such views. */
+    /** The views and rollups whose owners may no longer read all that they are made of, and those that are made of such. */
     private volatile @Nullable Set<Long> withheld;
 
     Rights(Catalog catalog) {
@@ -108,7 +108,7 @@ public final class Rights {
                 .toList();
     }
 
-    /** A materialized view never stops reading its inputs, so it is shown only while its owner may read them. */
+    /** A materialized view or a rollup never stops reading its inputs, so it is shown only while its owner may read them. */
     public boolean mayRead(long role, long relation) {
         return catalog.roles().isSuperuser(role)
                 || (allows(role, Privilege.SELECT, relation) && !withheld().contains(relation));
@@ -123,7 +123,10 @@ public final class Rights {
         if (!allows(role, need.privilege(), object)) {
             throw denied(object, null);
         }
-        if (need.privilege() == Privilege.SELECT && withheld().contains(object)) {
+        // A write to a rollup tells of its rows too, and can keep its table's from expiring.
+        if ((need.privilege() == Privilege.SELECT
+                        || Property.Rollup.of(object, catalog).isPresent())
+                && withheld().contains(object)) {
             throw denied(object, "Its owner may no longer read all that it is made of.");
         }
     }
@@ -214,9 +217,20 @@ public final class Rights {
                 found.add(view.id());
             }
         }
+        catalog.properties(Property.Rollup.class)
+                .filter(rollup -> !mayBeFed(rollup))
+                .forEach(rollup -> found.add(rollup.object()));
         // Whoever owns them, since they would pass its rows on.
         found.addAll(Dependents.of(found, catalog, swappedInputs()::statedInputs));
         return found;
+    }
+
+    private boolean mayBeFed(Property.Rollup rollup) {
+        long owner = ownerOf(rollup.object());
+        return (catalog.roles().isSuperuser(owner) || allows(owner, Privilege.SELECT, rollup.from()))
+                && Property.Rollup.of(rollup.from(), catalog)
+                        .map(this::mayBeFed)
+                        .orElse(true);
     }
 
     private boolean mayReadNamed(long role, long query, Wording wording, List<Reference> references) {

@@ -135,6 +135,10 @@ final class RollupBinder {
                 Stream.of(
                                 names.creation(new CatalogChange.CreateTable(table), table.id(), name.schema()),
                                 List.of(new CatalogChange.SetProperty(rollup)),
+                                context.clusterVersion >= 8
+                                        ? List.of(new CatalogChange.SetProperty(new Property.RollupQuery(
+                                                table.id(), query.of(table.id(), name.toString(), name))))
+                                        : List.<CatalogChange>of(),
                                 new ExpiryBinder(context).atCreation(table, create.options()))
                         .<CatalogChange>flatMap(List::stream)
                         .toList(),

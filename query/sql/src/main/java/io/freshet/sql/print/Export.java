@@ -56,7 +56,7 @@ public final class Export {
     /**
      * The statements, each with its semicolon.
      *
-     * @param failures says of each view or function that has no statement why not
+     * @param failures says of each view, rollup or function that has no statement why not
      */
     public record Script(List<String> statements, List<String> failures) {
         /** The statements. It fails unless they make everything. */
@@ -114,9 +114,7 @@ public final class Export {
                 catalog.viewOfRelation(id).ifPresent(export::write);
                 catalog.inlined(id).ifPresent(export::write);
             } catch (SqlException e) {
-                export.failures.add(original.object(id).orElseThrow() + ", since " + e.getMessage());
-                export.lacking.add(id);
-                export.lacking.addAll(Dependents.of(id, catalog));
+                export.leaveOut(id, original, e.getMessage());
             }
         }
         catalog.roles().all().forEach(export::writeGrants);
@@ -250,16 +248,35 @@ public final class Export {
                 Property.Rollup.from(from.relation(), catalog).toList()) {
             TableDef table = catalog.tableOfRelation(rollup.object()).orElseThrow();
             QualifiedName name = new QualifiedName(table.source(), table.name());
-            useZone(rollup.timeZone());
-            add("CREATE TABLE " + name.quoted() + " ON EXPIRY AS\n" + rollup.sql());
-            write(catalog.indexesOf(table), name);
+            if (lacking.contains(from.relation())) {
+                leaveOut(rollup.object(), catalog, "it uses what is left out");
+            } else {
+                try {
+                    String statement = RollupText.of(rollup, catalog);
+                    useZone(rollup.timeZone());
+                    add(statement);
+                    write(catalog.indexesOf(table), name);
+                } catch (SqlException e) {
+                    leaveOut(rollup.object(), catalog, e.getMessage());
+                }
+            }
             writeRollupsOf(table);
         }
     }
 
-    /** It comes after the rollups, or a topic's old records could expire before those are there. */
+    /** @param naming the catalog that has the object's own name */
+    private void leaveOut(long id, Catalog naming, @Nullable String reason) {
+        failures.add(naming.object(id).orElseThrow() + ", since " + reason);
+        lacking.add(id);
+        lacking.addAll(Dependents.of(id, catalog));
+    }
+
+    /** It comes after the rollups, and only with all of them, or rows could expire that they have not counted. */
     private void writeExpiry(TableDef table) {
         Property.Expiry.of(table.relation(), catalog)
+                .filter(_ -> !lacking.contains(table.relation())
+                        && Property.Rollup.from(table.relation(), catalog)
+                                .noneMatch(rollup -> lacking.contains(rollup.object())))
                 .ifPresent(expiry -> add("ALTER TABLE " + new QualifiedName(table.source(), table.name()).quoted()
                         + " SET " + Clauses.options(expiry.options(table))));
     }
