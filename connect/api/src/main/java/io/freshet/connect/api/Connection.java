@@ -29,6 +29,17 @@ public interface Connection {
     /** Has a batch come as soon as the stream has reached a position, and makes an idle upstream get there. */
     void expedite(long position);
 
+    /**
+     * Before a part's copy begins: waits out the transactions that may have changed its rows before it was last described, where the
+     * stream would carry those changes in another form or not at all. The answer is {@link Observation.Outlasted}.
+     * Each failure to look is {@link Observation.Refused} before that, and the wait goes on.
+     *
+     * @return false if there can be none, and then no answer comes
+     */
+    default boolean outlastWriters(long request, Part part) {
+        return false;
+    }
+
     /** Reads a chunk, beside the stream and other chunks. The last answer is {@link Observation.Read} or {@link Observation.Refused}. */
     void snapshot(Chunk chunk);
 

@@ -38,7 +38,7 @@ public sealed interface Observation {
      */
     record Described(Origin origin, Set<Long> altered, long decodedAfter) {}
 
-    /** What becomes of a request for a chunk or a pin. */
+    /** What becomes of a request for a chunk, a pin or a wait. */
     sealed interface Answer extends Observation {
         long request();
     }
@@ -65,6 +65,9 @@ public sealed interface Observation {
     }
 
     record Pinned(long request, Cut cut) implements Answer {}
+
+    /** The transactions that were {@linkplain Connection#outlastWriters waited for} had all ended by a position. */
+    record Outlasted(long request, long position) implements Answer {}
 
     record Refused(long request, Cause cause, String reason) implements Answer {
         public enum Cause {

@@ -43,6 +43,9 @@ final class Describer {
     private TableMapping ledger;
     private volatile Map<Long, Followed> byId = Map.of();
 
+    /** The leaves that can have no {@link SpanningWrites}. */
+    private volatile Set<Long> spared;
+
     /** Where the server stood once the decoder had the latest description, or 0 if capture has heard of that. */
     private long decodedAfter;
 
@@ -55,7 +58,9 @@ final class Describer {
             Continuity continuity,
             Truncations truncations,
             Origin logged,
-            long head) {
+            long head,
+            Set<Long> spared) {
+        this.spared = spared;
         this.bench = bench;
         this.control = control;
         this.continuity = continuity;
@@ -85,6 +90,11 @@ final class Describer {
     @Nullable
     Followed table(long id) {
         return byId.get(id);
+    }
+
+    /** Whether a copy of these leaves need not wait for their writers. Any thread may ask. */
+    boolean spares(List<Long> leaves) {
+        return spared.containsAll(leaves);
     }
 
     /** Capture may have changed from when tables can be read. */
@@ -121,18 +131,25 @@ final class Describer {
     @SuppressWarnings("ReferenceEquality") // Likewise.
     boolean agreesWith(Layout layout) {
         agreed = layout == agreed || layout.equals(ledger.layout()) ? layout : null;
-        return agreed != null;
+        return agreed != null && !ledger.needsRepair();
     }
 
     /**
      * Takes the server's tables as they are now.
      *
-     * @param doubts for tables that the stream has given cause to copy afresh, by id, the reason
+     * @param raised for tables that the stream has given cause to copy afresh, by id, the reason
      * @param head how far the log has come
      */
-    void follow(Layout layout, Map<Long, String> doubts, long head) throws SQLException {
+    void follow(Layout layout, Map<Long, String> raised, long head) throws SQLException {
         long position = control.position();
         boolean caughtUp = head >= origin.describedAt();
+        boolean repairs = ledger.needsRepair();
+        Map<Long, String> doubts = new HashMap<>(raised);
+        if (repairs) {
+            SpanningWrites.mayHaveMissed(ledger)
+                    .forEach(table -> doubts.put(table.id(), "an earlier release may have missed writes to it"));
+        }
+        spared = SpanningWrites.sparedIn(layout, ledger.layout(), spared);
         Map<Long, Layout.Table> present =
                 layout.tables().stream().collect(Collectors.toMap(Layout.Table::oid, table -> table));
         Map<Long, Layout.Table> kept = new HashMap<>();
@@ -179,7 +196,7 @@ final class Describer {
             next = next.after(new TableMapping.Alteration(position, witness.digest()), head)
                     .witnessed(witness, ledger.definitions());
         }
-        ledger = next;
+        ledger = repairs ? next.repaired() : next;
         origin = origin.described(position, ledger.encode());
         agreed = null;
         decodeFor(position);

@@ -4,8 +4,10 @@ import io.freshet.catalog.Catalog;
 import io.freshet.catalog.ServerUrl;
 import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.Confidential;
+import io.freshet.connect.api.Connection;
 import io.freshet.connect.api.Observation;
 import io.freshet.connect.api.Origin;
+import io.freshet.connect.api.Part;
 import io.freshet.connect.api.Stall;
 import io.freshet.connect.api.Standing;
 import io.freshet.core.Check;
@@ -22,8 +24,10 @@ import io.freshet.postgres.server.Slot;
 import io.freshet.runtime.Pool;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,6 +52,7 @@ final class Follower implements AutoCloseable {
     private final CatalogWatch watch;
     private final PendingDdl pending;
     private final ChunkReaders chunks;
+    private final OpenWriters writers;
     private volatile @Nullable Describer describer;
     private @Nullable ChangeStream stream;
     private @Nullable BatchReader batches;
@@ -67,6 +72,7 @@ final class Follower implements AutoCloseable {
         this.pending = new PendingDdl(sessions, server, control);
         this.chunks = new ChunkReaders(
                 sessions, server, task -> bench.env().pool().execute(Pool.Priority.BULK, task), answers);
+        this.writers = new OpenWriters(bench, sessions, chosen, answers);
     }
 
     Observation open(@Nullable String snapshotReason) throws SQLException, Stall, InterruptedException {
@@ -80,7 +86,7 @@ final class Follower implements AutoCloseable {
             return new Observation.Lost(reason);
         }
         Standing log = bench.log();
-        Describer tables = describe(Check.notNull(log.origin(), "the origin"), log.head());
+        Describer tables = describe(Check.notNull(log.origin(), "the origin"), log.head(), Set.of());
         if (log.misfitTable() != null) {
             tables.follow(watch.refresh(true), Map.of(log.misfitTable(), String.valueOf(log.invalid())), log.head());
         }
@@ -93,7 +99,13 @@ final class Follower implements AutoCloseable {
                 new Snapshot(bench, pending, continuity, chosen).begin(watch, catalog, after, forgotten);
         bench.servers().noteProven(chosen);
         continuity.kin().forEach(bench.servers()::noteProven);
-        describe(restarted.origin(), restarted.position());
+        // The making of its slot has waited for every transaction that was open before the tables last changed, unless
+        // they did meanwhile.
+        boolean waited = restarted.origin().describedAt() == restarted.position();
+        describe(
+                restarted.origin(),
+                restarted.position(),
+                waited ? SpanningWrites.leavesOf(watch.publication().layout()) : Set.of());
         return restarted;
     }
 
@@ -105,6 +117,16 @@ final class Follower implements AutoCloseable {
             bench.activity().streaming = true;
         }
         return batches.next();
+    }
+
+    /** See {@link Connection#outlastWriters}. Any thread may ask. */
+    boolean outlastWriters(long request, Part part) {
+        List<Long> leaves = part.segments().stream().map(Part.Segment::id).toList();
+        boolean waits = !Check.notNull(describer, "the describer").spares(leaves);
+        if (waits) {
+            writers.outlast(request, leaves);
+        }
+        return waits;
     }
 
     ChunkReaders chunks() {
@@ -120,14 +142,21 @@ final class Follower implements AutoCloseable {
     @Override
     public void close() {
         chunks.close();
+        writers.close();
         if (stream != null) {
             stream.close();
         }
     }
 
-    private Describer describe(Origin origin, long head) {
+    private Describer describe(Origin origin, long head, Set<Long> spared) {
         Describer tables = new Describer(
-                bench, control, continuity, new Truncations(sessions, server, control, bench.slot()), origin, head);
+                bench,
+                control,
+                continuity,
+                new Truncations(sessions, server, control, bench.slot()),
+                origin,
+                head,
+                spared);
         describer = tables;
         return tables;
     }

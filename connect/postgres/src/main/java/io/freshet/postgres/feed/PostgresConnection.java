@@ -73,6 +73,11 @@ final class PostgresConnection implements Connection {
     }
 
     @Override
+    public boolean outlastWriters(long request, Part part) {
+        return follower().outlastWriters(request, part);
+    }
+
+    @Override
     public void snapshot(Chunk chunk) {
         follower().chunks().read(chunk, follower().table(chunk.tableId()));
     }

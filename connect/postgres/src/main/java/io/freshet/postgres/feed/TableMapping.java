@@ -4,6 +4,7 @@ import io.freshet.connect.api.Description;
 import io.freshet.connect.api.Origin;
 import io.freshet.connect.api.Part;
 import io.freshet.connect.api.Standing;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.codec.Codec;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
@@ -48,8 +49,11 @@ record TableMapping(
      */
     record Alteration(long position, @Nullable Long digest) {}
 
-    /** Raise it to have every copy taken again, after a fix of something that could make one wrong. */
-    private static final Integer EDITION = 1;
+    /** Its copies may have missed {@link SpanningWrites}. Releases of cluster version 7 know no other. */
+    private static final Integer UNREPAIRED = 1;
+
+    /** A ledger of an edition that is not known here has every copy taken again. */
+    private static final Integer EDITION = 2;
 
     private static final Codec<TableMapping> CODEC = Codec.of(TableMapping.class);
 
@@ -59,7 +63,16 @@ record TableMapping(
             List<Followed> tables,
             @Nullable Long salt,
             List<TableNames.Claim> formerNames) {
-        this(revision, stamp, tables, EDITION, salt, formerNames, null, null, null);
+        this(
+                revision,
+                stamp,
+                tables,
+                ClusterVersion.spoken() >= 8 ? EDITION : UNREPAIRED,
+                salt,
+                formerNames,
+                null,
+                null,
+                null);
     }
 
     /** The log's, unless it has none yet, or was written by a release that kept less evidence. */
@@ -74,7 +87,16 @@ record TableMapping(
 
     /** Whether a release took these copies that may have got them wrong. */
     boolean isSuspect() {
-        return !EDITION.equals(edition);
+        return !EDITION.equals(edition) && !UNREPAIRED.equals(edition);
+    }
+
+    /** Whether some of its tables are now to be copied afresh, for what an earlier release may have missed. */
+    boolean needsRepair() {
+        return UNREPAIRED.equals(edition) && ClusterVersion.spoken() >= 8;
+    }
+
+    TableMapping repaired() {
+        return new TableMapping(revision, stamp, tables, EDITION, salt, formerNames, altered, alteredBefore, lost);
     }
 
     @Override

@@ -8,12 +8,16 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Which of a database's tables a publication has, and under whose name each partition's changes come. */
 final class Families {
+    private static final Pattern ENTRY = Pattern.compile(",(\\d+ \\d+)");
+
     private final Header header;
     private final Map<Long, Node> nodes = new LinkedHashMap<>();
     private final Map<Long, List<Node>> children = new HashMap<>();
@@ -83,6 +87,11 @@ final class Families {
                                 ? null
                                 : node.entry().oid() + " " + node.entry().stamp()))
                 .collect(Collectors.joining("/"));
+    }
+
+    /** The publication's entries within a leaf's stamp, each as its oid and the transaction that wrote it. */
+    static Set<String> entriesIn(String stamp) {
+        return ENTRY.matcher(stamp).results().map(found -> found.group(1)).collect(Collectors.toSet());
     }
 
     private Stream<Node> tablesIn(Node node) {

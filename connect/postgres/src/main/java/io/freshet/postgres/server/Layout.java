@@ -4,6 +4,8 @@ import io.freshet.expr.Collation;
 import io.freshet.expr.SqlType;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +80,18 @@ public record Layout(String stamp, List<Table> tables) {
             return leaves.stream().filter(leaf -> leaf.oid() == leafOid).findFirst();
         }
 
+        /** The {@linkplain Leaf#entries entries} of all its leaves. */
+        public Set<String> entries() {
+            return leaves.stream().flatMap(leaf -> leaf.entries().stream()).collect(Collectors.toSet());
+        }
+
+        /** Those of all its columns. */
+        public Set<String> typeStamps() {
+            return columns.stream()
+                    .flatMap(column -> column.typeStamps().stream())
+                    .collect(Collectors.toSet());
+        }
+
         @Override
         public String toString() {
             return schema + "." + name;
@@ -125,7 +139,12 @@ public record Layout(String stamp, List<Table> tables) {
             long filter,
             Storage storage,
             @Nullable List<String> ownKey,
-            @Nullable Long keyIndex) {}
+            @Nullable Long keyIndex) {
+        /** The publication's entries that name it, an ancestor or one of their schemas. Each is its oid and its stamp. */
+        public Set<String> entries() {
+            return Families.entriesIn(stamp);
+        }
+    }
 
     /**
      * Where a leaf's rows are.

@@ -9,6 +9,7 @@ import io.freshet.connect.api.Connection;
 import io.freshet.connect.api.Cut;
 import io.freshet.connect.api.Keys;
 import io.freshet.connect.api.Observation;
+import io.freshet.connect.api.Part;
 import io.freshet.core.Check;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.config.ClusterSetting;
@@ -55,6 +56,7 @@ final class Copier {
     private final Map<Long, Map<Long, CopyJob>> byTable = new LinkedHashMap<>();
     private final Map<Long, ChunkRequest> chunks = new LinkedHashMap<>();
     private final Map<Long, CopyJob> pins = new LinkedHashMap<>();
+    private final Map<Long, WriterWait> waits = new HashMap<>();
 
     /** By table, how far the earlier rows of its parts have been deleted. */
     private final Map<Long, Stretches> purges = new HashMap<>();
@@ -77,6 +79,11 @@ final class Copier {
 
     List<PartCopy> copies() {
         return jobs.values().stream().map(job -> job.copy).toList();
+    }
+
+    /** Whether it passes changes over for a while, which would outdate any row that it has. */
+    boolean waitsForWriters(PartCopy copy) {
+        return Check.notNull(jobs.get(copy.id()), "the job").writers != null;
     }
 
     Set<Long> tableIds() {
@@ -115,7 +122,7 @@ final class Copier {
 
     CopySummary summary() {
         return backlog.tables().isEmpty()
-                ? CopySummary.of(jobs.values(), id -> definitionOf(id).qualifiedName())
+                ? CopySummary.of(jobs.values(), id -> definitionOf(id).qualifiedName(), attempt.env.nanoTime())
                 : new CopySummary(Math.max(1, backlog.rows()), backlog.percent(), List.of());
     }
 
@@ -190,7 +197,13 @@ final class Copier {
     void onAnswer(Observation.Answer answer) {
         ChunkRequest request = chunks.get(answer.request());
         CopyJob pinning = pins.get(answer.request());
-        if (answer instanceof Observation.Bounded bounded) {
+        WriterWait wait = waits.get(answer.request());
+        if (answer instanceof Observation.Outlasted(long asked, long position)) {
+            Check.notNull(waits.remove(asked), "the wait").endAt(position);
+            expedite(position);
+        } else if (wait != null && answer instanceof Observation.Refused refused) {
+            wait.trouble = refused.reason();
+        } else if (answer instanceof Observation.Bounded bounded) {
             Check.notNull(request, "the chunk").bounded = bounded;
         } else if (request != null && request.trusted && answer instanceof Observation.Read read) {
             request.answer = read;
@@ -279,7 +292,7 @@ final class Copier {
             purge(job.copy);
         } else if (job.copy.hasReadAll()) {
             conclude(job);
-        } else if (!hasFreeSession() || job.isResting(attempt.env.nanoTime())) {
+        } else if (attempt.head() < job.start() || !hasFreeSession() || job.isResting(attempt.env.nanoTime())) {
             return;
         } else if (job.needsPin() && job.pin == null) {
             pin(job);
@@ -440,7 +453,22 @@ final class Copier {
         if (copy.isPurging() || (predecessor != null && predecessor.copy.isPurging())) {
             purges.remove(copy.tableId());
         }
+        if (copy.done().isEmpty() && !copy.hasReadAll()) {
+            job.writers = predecessor != null && hasSameContents(predecessor.copy.part(), copy.part())
+                    ? predecessor.writers
+                    : outlastWriters(copy);
+        }
         expedite(copy.since());
+    }
+
+    private static boolean hasSameContents(Part earlier, Part part) {
+        return !earlier.segments().isEmpty() && earlier.content() == part.content();
+    }
+
+    private @Nullable WriterWait outlastWriters(PartCopy copy) {
+        return connection.outlastWriters(++requests, copy.part())
+                ? waits.computeIfAbsent(requests, _ -> new WriterWait(attempt.env.nanoTime()))
+                : null;
     }
 
     private void expedite(long position) {

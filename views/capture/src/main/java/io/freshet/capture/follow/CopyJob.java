@@ -35,6 +35,10 @@ final class CopyJob {
     @Nullable
     Pin pin;
 
+    /** Null if it had nobody to wait for. A copy that starts again with the same contents keeps it. */
+    @Nullable
+    WriterWait writers;
+
     /** Why the last try at it failed. */
     @Nullable
     String trouble;
@@ -58,6 +62,11 @@ final class CopyJob {
         this.trouble = predecessor == null ? null : predecessor.trouble;
     }
 
+    /** It takes no change up to this position, and reads no chunk before the stream is there. */
+    long start() {
+        return writers == null ? copy.since() : Math.max(copy.since(), writers.end());
+    }
+
     /** Whether its chunks need a pinned snapshot. */
     boolean needsPin() {
         return copy.part().counted() && !copy.hasReadAll();
@@ -65,7 +74,7 @@ final class CopyJob {
 
     /** Whether the stream's changes after this position are for the log. */
     boolean admits(long position) {
-        return position >= copy.since() && !copy.isPurging() && (pin != null ? pin.hasMet() : !needsPin());
+        return position >= start() && !copy.isPurging() && (pin != null ? pin.hasMet() : !needsPin());
     }
 
     boolean isResting(long now) {

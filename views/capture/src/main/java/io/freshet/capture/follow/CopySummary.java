@@ -11,13 +11,17 @@ import java.util.function.LongFunction;
 record CopySummary(long rows, int percent, List<String> troubles) {
     static final CopySummary NONE = new CopySummary(0, 0, List.of());
 
-    static CopySummary of(Collection<CopyJob> jobs, LongFunction<String> names) {
+    static CopySummary of(Collection<CopyJob> jobs, LongFunction<String> names, long now) {
         CopyExtent extent = CopyExtent.of(jobs.stream().map(job -> job.copy).toList());
         Set<String> troubles = new LinkedHashSet<>();
         for (CopyJob job : jobs) {
-            if (job.trouble != null) {
+            String trouble = job.writers != null && job.writers.trouble != null ? job.writers.trouble : job.trouble;
+            if (trouble != null) {
                 troubles.add("table " + names.apply(job.copy.tableId())
-                        + " could not be copied, and will be tried again: " + job.trouble);
+                        + " could not be copied, and will be tried again: " + trouble);
+            } else if (job.writers != null && job.writers.isLong(now)) {
+                troubles.add("table " + names.apply(job.copy.tableId())
+                        + " will be copied once the transactions that were open on it have ended");
             }
         }
         return new CopySummary(extent.rows(), (int) (100 * extent.share()), List.copyOf(troubles));

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -100,9 +101,10 @@ final class TableKeeper {
     void resume(Runnable next) {
         define();
         copier.replan(Math.max(attempt.head(), origin.describedAt()), plan -> {
-            // A pinned snapshot ends with its connection.
+            // A pinned snapshot ends with its connection, and so does what a wait has found.
             copier.copies().stream()
-                    .filter(copy -> copy.part().counted() && !copy.hasReadAll() && hasBegun(copy))
+                    .filter(copy -> (copy.part().counted() && !copy.hasReadAll()) || copier.waitsForWriters(copy))
+                    .filter(this::hasBegun)
                     .forEach(plan::restart);
 
             unplanned.stream()
@@ -194,7 +196,8 @@ final class TableKeeper {
     }
 
     private boolean hasBegun(PartCopy copy) {
-        return !copy.done().isEmpty() || attempt.log.rowsOf(copy.target()) + attempt.log.rowsOf(copy.gone()) > 0;
+        return !copy.done().isEmpty()
+                || LongStream.of(copy.target(), copy.partial(), copy.gone()).anyMatch(id -> attempt.log.rowsOf(id) > 0);
     }
 
     private boolean isOverdue(long changes) {

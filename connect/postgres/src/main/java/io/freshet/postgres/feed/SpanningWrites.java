@@ -1,0 +1,97 @@
+package io.freshet.postgres.feed;
+
+import io.freshet.postgres.decode.Followed;
+import io.freshet.postgres.server.Layout;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Judges where a transaction may have written before DDL that did not wait for it, and commit afterwards. Such DDL changes a
+ * publication's entries or a type's labels or fields, or detaches a partition concurrently. See {@link OpenWriters}.
+ */
+final class SpanningWrites {
+    private SpanningWrites() {}
+
+    static Set<Long> leavesOf(Layout layout) {
+        return layout.tables().stream()
+                .flatMap(table -> table.leaves().stream())
+                .map(Layout.Leaf::oid)
+                .collect(Collectors.toSet());
+    }
+
+    /**
+     * The leaves that can have none, so that their copies need not wait. A new file, or joining a table, locks all writers out.
+     *
+     * @param spared those that could have none under the earlier description
+     */
+    static Set<Long> sparedIn(Layout now, Layout earlier, Set<Long> spared) {
+        Map<Long, Layout.Table> tables = byOid(earlier.tables(), Layout.Table::oid);
+        Set<Long> still = new HashSet<>();
+        for (Layout.Table table : now.tables()) {
+            Layout.Table old = tables.get(table.oid());
+            if (old == null || !old.typeStamps().containsAll(table.typeStamps()) || hasLostUnnamedLeaf(old, table)) {
+                continue;
+            }
+            Map<Long, Layout.Leaf> leaves = byOid(old.leaves(), Layout.Leaf::oid);
+            Set<String> entries = old.entries();
+            for (Layout.Leaf leaf : table.leaves()) {
+                Layout.Leaf was = leaves.get(leaf.oid());
+                if (was == null
+                        ? entries.containsAll(leaf.entries())
+                        : was.stamp().equals(leaf.stamp())
+                                && (spared.contains(leaf.oid())
+                                        || was.storage().file()
+                                                != leaf.storage().file())) {
+                    still.add(leaf.oid());
+                }
+            }
+        }
+        return still;
+    }
+
+    /**
+     * The tables whose copies may lack such writes, if the release that took them did not wait. A snapshot's slot did wait. A table
+     * that the publication has named since it was made can only have come with a snapshot, which dates the others that did.
+     */
+    static List<Followed> mayHaveMissed(TableMapping ledger) {
+        long oldest = ledger.tables().stream()
+                .mapToLong(SpanningWrites::sinceOf)
+                .min()
+                .orElse(0);
+        boolean isSnapshot = ledger.tables().stream()
+                .anyMatch(table -> sinceOf(table) == oldest
+                        && !hasLaterEntry(table, ledger)
+                        && table.published().typeStamps().isEmpty());
+        return ledger.tables().stream()
+                .filter(table -> isSnapshot && sinceOf(table) == oldest
+                        ? table.isByLeaf() && hasLaterEntry(table, ledger)
+                        : hasLaterEntry(table, ledger)
+                                || !table.published().typeStamps().isEmpty())
+                .toList();
+    }
+
+    private static long sinceOf(Followed table) {
+        return table.since() == null ? 0 : table.since();
+    }
+
+    private static boolean hasLaterEntry(Followed table, TableMapping ledger) {
+        String madeBy = ledger.stamp().substring(ledger.stamp().indexOf(' '));
+        return table.published().entries().stream().anyMatch(entry -> !entry.endsWith(madeBy));
+    }
+
+    /** Changes to a partition that has gone can't be told from the others', if they came under its table's name. */
+    private static boolean hasLostUnnamedLeaf(Layout.Table old, Layout.Table now) {
+        return !(old.namesItsLeaves() && now.namesItsLeaves())
+                && !byOid(now.leaves(), Layout.Leaf::oid)
+                        .keySet()
+                        .containsAll(byOid(old.leaves(), Layout.Leaf::oid).keySet());
+    }
+
+    private static <T> Map<Long, T> byOid(List<T> all, Function<T, Long> oid) {
+        return all.stream().collect(Collectors.toMap(oid, each -> each));
+    }
+}
