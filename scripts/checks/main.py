@@ -1,4 +1,4 @@
-"""Builds once, and runs the Java linters, the tests and the losses of power side by side, and then some fixed bugs. `./check` starts this."""
+"""Builds once, and runs the Java linters, the tests and the losses of power side by side, and then some fixed bugs and the open ones. `./check` starts this."""
 
 import argparse
 import contextlib
@@ -30,6 +30,8 @@ MOST_CHANGED_SCRIPTS = 6
 SHARE_CLASSES = [ROOT / "freshet", "up", "--workers", "10", "--help"]
 # Many of these scripts have limits on the clock, so they run last, with the machine to themselves. They may have to fetch programs.
 SLICE = Job("fixed-bugs", WHOLE_POOL, 0, ["testing/bugs/run", "--slice"], isolated=False)
+# These crowd the machine, and only report, so nothing runs beside them.
+OPEN_BUGS = Job("open-bugs", WHOLE_POOL, -1, ["testing/bugs/run", "--open"], isolated=False, patience=40 * 60)
 CHART = Job("chart", CLUSTER, 420, ["testing/kubernetes/run"], isolated=False)
 SELF_TEST = Job("runner", MODULE, 20, [sys.executable, "-B", "scripts/checks/self_test.py"])
 
@@ -184,14 +186,14 @@ def check(asked: argparse.Namespace, report: Report) -> None:
         with_bugs = not asked.quick and os.environ.get("FRESHET_CHECK_BUGS") != "no"
         planned += other_jobs(with_bugs, seconds)
         if with_bugs:
-            afterwards.append(SLICE)
+            afterwards += [SLICE, OPEN_BUGS]
             if can_own_network():
                 planned.append(CHART)
             else:
                 report.left_out.append("for lack of root, the trial of the Helm chart: testing/kubernetes/run")
         else:
             report.left_out.append(
-                "as asked, the bug scripts: testing/bugs/run --check, and --slice; and the Helm chart"
+                "as asked, the bug scripts: testing/bugs/run --check, --slice and --open; and the Helm chart"
             )
     print(f"Running {len(classes)} classes in {len(planned)} jobs on {CORES} cores.")
     for job, ending in itertools.chain(jobs.run(planned), jobs.run(afterwards)):

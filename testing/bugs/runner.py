@@ -159,14 +159,19 @@ def runnable(scripts: list[Path]) -> list[Path]:
     return [script for script in scripts if script not in left_out]
 
 
-def gate(required: list[Path], most_lanes: int, option: str) -> bool:
-    fit = lanes_that_fit()
-    if fit < LANES_TO_CHECK and "BUG_LANES" not in os.environ:
+def is_too_small(scripts: list[Path], option: str) -> bool:
+    is_small = lanes_that_fit() < LANES_TO_CHECK and "BUG_LANES" not in os.environ
+    if is_small:
         announce(
-            f"LEFT OUT, since this machine is too small. BUG_LANES=1 testing/bugs/run {option} runs them:", required
+            f"LEFT OUT, since this machine is too small. BUG_LANES=1 testing/bugs/run {option} runs them:", scripts
         )
+    return is_small
+
+
+def gate(required: list[Path], most_lanes: int, option: str) -> bool:
+    if is_too_small(required, option):
         return True
-    held = Lanes(min(fit, most_lanes), offline=True).run(runnable(required))
+    held = Lanes(min(lanes_that_fit(), most_lanes), offline=True).run(runnable(required))
     failed = [outcome for outcome in held if outcome.word != OK]
     for outcome in failed:
         print(f"\nThe output of {name(outcome.script)}:\n{outcome.output}")
@@ -198,7 +203,10 @@ def show_open_bugs() -> bool:
         "LEFT OUT, since each needs 32 cores that run nothing else. testing/bugs/run testing/bugs/timed/* runs them:",
         timed,
     )
+    if is_too_small(still_open, "--open"):
+        return True
     lanes = Lanes(lanes_that_fit())
+    os.environ.setdefault("RELEASE_CHECKOUTS", str(ROOT / "target/releases"))
     shown = lanes.run(runnable([script for script in still_open if script not in timed]))
     announce(
         "OPEN BUGS THAT DID NOT SHOW. Unless that is luck, take them out of testing/bugs/open.txt:",
@@ -210,7 +218,8 @@ def show_open_bugs() -> bool:
     )
     showed = sum(outcome.word == BUG for outcome in shown)
     print(f"{showed} of {len(shown)} open bugs showed. The logs are in {lanes.logs}")
-    return True
+    # Any one may pass by luck. If none shows, the harness is broken.
+    return showed > 0 or not shown
 
 
 def mounts_a_disk(script: Path) -> bool:
