@@ -388,6 +388,24 @@ class ScaleTest {
     }
 
     @Test
+    void theFirstRowsOfAJoinHaveTheColumnsOfAParentWhoseKeyIsNull() {
+        TableDef totals = schema.define(
+                        "CREATE TABLE s.totals ON EXPIRY AS SELECT k, count(*) AS n FROM s.small GROUP BY 1")
+                .table("totals");
+        ViewDef view = schema.view(
+                "v",
+                "SELECT big.id, t.n FROM s.big JOIN s.totals t ON t.k IS NOT DISTINCT FROM nullif(big.k, 0) ORDER BY big.id LIMIT 1");
+        Ranges ranges = start(view, 2, Long.MAX_VALUE);
+        ranges.feed(
+                totals,
+                RowBatch.builder().add(1, new RowBuilder().addNull().addWord(7)).build());
+        ranges.feed(big, rows(3, _ -> 0));
+        ranges.completeStep(contents);
+
+        assertThat(contents.lines(view)).singleElement().asString().endsWith("7");
+    }
+
+    @Test
     void aRecursionThatOnlyCopiesHasNoLimitOfRounds() {
         ViewDef view = schema.view("v", """
             WITH RECURSIVE seen (id) AS (SELECT id FROM s.big WHERE id = 1 UNION SELECT b.id FROM s.big b JOIN seen ON b.k = seen.id)

@@ -1,10 +1,12 @@
 package io.freshet.plan;
 
 import io.freshet.core.SqlException;
+import io.freshet.expr.Comparison;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Serial;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.eval.Evaluator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -268,14 +270,41 @@ public record TableDef(
                 id, source, name, next, primaryKey, backfill, dropped, upstream, generation, keyName, notes);
     }
 
-    /** The places of the columns that both definitions have, with different defaults. */
+    /** The places of the columns that an insert which was planned under that definition would give another default than this one does. */
     public List<Integer> defaultsChangedSince(TableDef earlier) {
         return visiblePlaces().stream()
                 .filter(place -> place < earlier.columns.size()
-                        && !Objects.equals(
+                        ? !Objects.equals(
                                 columns.get(place).defaultValue(),
-                                earlier.columns.get(place).defaultValue()))
+                                earlier.columns.get(place).defaultValue())
+                        : !defaultsToBackfill(place))
                 .toList();
+    }
+
+    private boolean defaultsToBackfill(int place) {
+        Expr value = columns.get(place).defaultValue();
+        return value == null
+                ? backfillOf(place).isNull()
+                : Evaluator.fold(value) instanceof Expr.Literal constant
+                        && constant.value().equals(backfillOf(place));
+    }
+
+    /** Whether every stored row has the same value at this place under both definitions. DDL that is rolled back frees its column's place for another. */
+    public boolean readsAlike(TableDef other, int place) {
+        return place < columns.size()
+                && place < other.columns.size()
+                && columns.get(place).type().equals(other.columns.get(place).type())
+                && backfillOf(place).equals(other.backfillOf(place));
+    }
+
+    /** Whether a row's key may hold a NULL, as in a rollup. */
+    public boolean hasNullableKey() {
+        return primaryKey.stream().anyMatch(place -> !columns.get(place).notNull());
+    }
+
+    /** What finds a row by a part of its own key. */
+    public Comparison keyComparison() {
+        return hasNullableKey() ? Comparison.NOT_DISTINCT : Comparison.EQUAL;
     }
 
     public TableDef withoutColumn(int place) {

@@ -5,6 +5,7 @@ import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.plan.KeyEncoder;
+import io.freshet.plan.TableDef;
 import io.freshet.plan.read.KeyLists;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,25 +17,29 @@ final class Equalities {
     private final KeyEncoder encoder;
     private final List<Scalar[]> alternatives;
 
-    private Equalities(KeyEncoder encoder, List<Scalar[]> alternatives) {
+    private final boolean keepsNulls;
+
+    private Equalities(KeyEncoder encoder, List<List<Expr>> lists, boolean keepsNulls) {
         this.encoder = encoder;
-        this.alternatives = alternatives;
+        this.alternatives = lists.stream()
+                .map(values -> values.stream().map(Scalar::compile).toArray(Scalar[]::new))
+                .toList();
+        this.keepsNulls = keepsNulls;
     }
 
     /** Null unless every row that passes has, in all these columns, one of a list of values. */
     static @Nullable Equalities find(Expr where, List<Integer> columns, KeyEncoder encoder) {
         List<List<Expr>> lists = KeyLists.of(where, columns);
-        return lists == null
-                ? null
-                : new Equalities(
-                        encoder,
-                        lists.stream()
-                                .map(values ->
-                                        values.stream().map(Scalar::compile).toArray(Scalar[]::new))
-                                .toList());
+        return lists == null ? null : new Equalities(encoder, lists, false);
     }
 
-    /** The values that the columns may have. A NULL equals nothing, and is left out. Any thread may call it. */
+    /** The same for the primary key. If that may hold a NULL, a row that is found has yet to be tested. */
+    static @Nullable Equalities ofKey(Expr where, TableDef table) {
+        List<List<Expr>> lists = KeyLists.ofKey(where, table);
+        return lists == null ? null : new Equalities(KeyEncoder.ofPrimaryKey(table), lists, table.hasNullableKey());
+    }
+
+    /** The values that the columns may have. A NULL is left out, unless a key may hold one. Any thread may call it. */
     List<Datum[]> values(Bindings bindings) {
         List<Datum[]> all = new ArrayList<>(alternatives.size());
         for (Scalar[] alternative : alternatives) {
@@ -44,7 +49,7 @@ final class Equalities {
                 values[part] = alternative[part].value(bindings);
                 hasNull |= values[part].isNull();
             }
-            if (!hasNull) {
+            if (keepsNulls || !hasNull) {
                 all.add(values);
             }
         }

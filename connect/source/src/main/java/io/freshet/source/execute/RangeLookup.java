@@ -69,6 +69,10 @@ final class RangeLookup {
         return List.copyOf(byColumn.values());
     }
 
+    int column() {
+        return ranks.column();
+    }
+
     /** Whether merging the table's big transactions is all that its index lacks. */
     boolean awaitsMerge(Table table) {
         RangeIndex index = table.rangeOn(ranks.column());

@@ -6,7 +6,6 @@ import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.eval.Bindings;
-import io.freshet.plan.KeyEncoder;
 import io.freshet.plan.Padding;
 import io.freshet.plan.TableDef;
 import io.freshet.source.log.LogEntry;
@@ -32,19 +31,20 @@ final class RowFinder {
     private final Padding padding;
     private final RowFilter filter;
     private final @Nullable Equalities keys;
-    private final List<Lookup> lookups = new ArrayList<>();
-    private final List<RangeLookup> ranges;
+    private final List<Lookup> allLookups = new ArrayList<>();
+    private final List<RangeLookup> allRanges;
     private final boolean candidatesAllPass;
 
     RowFinder(TableDef table, Expr where) {
         padding = Padding.of(table);
         filter = new RowFilter(where, padding);
-        keys = Equalities.find(where, table.primaryKey(), KeyEncoder.ofPrimaryKey(table));
-        ranges = keys == null ? RangeLookup.allIn(where, table) : List.of();
+        keys = Equalities.ofKey(where, table);
+        allRanges = keys == null ? RangeLookup.allIn(where, table) : List.of();
         List<Expr> conjuncts = Exprs.conjuncts(where);
         candidatesAllPass = keys == null
                 ? conjuncts.isEmpty()
-                : conjuncts.size() == table.primaryKey().size()
+                : !table.hasNullableKey()
+                        && conjuncts.size() == table.primaryKey().size()
                         && conjuncts.stream().allMatch(Expr.Compare.class::isInstance);
         if (keys == null) {
             Exprs.columns(where).stream().forEach(column -> addLookup(table, where, column));
@@ -63,7 +63,13 @@ final class RowFinder {
                     padding.backfill().length);
         }
         boolean onlyTurn = turn.kind() == Turn.Kind.ONLY;
-        Candidates indexed = lookUp(inputs, onlyTurn ? Turn.ROWS : MAX_INDEX_MATCHES);
+        List<Lookup> lookups = allLookups.stream()
+                .filter(lookup -> work.isShared(lookup.column().column()))
+                .toList();
+        List<RangeLookup> ranges = allRanges.stream()
+                .filter(range -> work.isShared(range.column()))
+                .toList();
+        Candidates indexed = lookUp(lookups, inputs, onlyTurn ? Turn.ROWS : MAX_INDEX_MATCHES);
         if (indexed != null) {
             return indexed;
         }
@@ -79,7 +85,7 @@ final class RowFinder {
         if (onlyTurn && live.entryCount() > Turn.ROWS) {
             return null;
         }
-        if ((turn.kind() == Turn.Kind.ONE_OF_MANY_WITH_A_QUEUE && hasUnreadyIndex(table))
+        if ((turn.kind() == Turn.Kind.ONE_OF_MANY_WITH_A_QUEUE && hasUnreadyIndex(lookups, table))
                 || (!onlyTurn && ranges.stream().anyMatch(range -> range.awaitsMerge(table)))) {
             while (!turn.isSpent() && table.tidy()) {
                 turn.spend(Turn.ROWS_PER_PAGE, 0);
@@ -109,11 +115,11 @@ final class RowFinder {
                 column, table.columns().get(column).type(), column < table.firstWidth() ? Padding.NONE : padding);
         Equalities values = Equalities.find(where, List.of(column), indexed.encoder());
         if (values != null) {
-            lookups.add(new Lookup(indexed, values));
+            allLookups.add(new Lookup(indexed, values));
         }
     }
 
-    private @Nullable Candidates lookUp(Execution.Inputs inputs, int maxMatches) {
+    private @Nullable Candidates lookUp(List<Lookup> lookups, Execution.Inputs inputs, int maxMatches) {
         TableWork work = inputs.work();
         Overlay own = work.overlay();
         if (own.hidesTable()) {
@@ -172,7 +178,7 @@ final class RowFinder {
         return List.copyOf(found);
     }
 
-    private boolean hasUnreadyIndex(Table table) {
+    private static boolean hasUnreadyIndex(List<Lookup> lookups, Table table) {
         return lookups.stream()
                 .map(lookup -> table.indexOn(lookup.column().column()))
                 .anyMatch(index -> index != null && !table.isReady(index));

@@ -36,6 +36,7 @@ final class TableWork {
 
     private Overlay overlay = new Overlay(false);
     private TableShape shape;
+    private @Nullable TableDef lasting;
     private int narrowestInsert = Integer.MAX_VALUE;
     private long observed;
     private long inserts;
@@ -81,6 +82,21 @@ final class TableWork {
 
     void setShape(TableShape next) {
         shape = next;
+        lasting = depth == 0 ? next.definition() : lasting;
+    }
+
+    /** What the source may learn of the table from the commit. Statements that were undone may have been bound to DDL that was undone with them. */
+    TableDef lastingDefinition() {
+        return lasting == null ? shape.definition().tentative() : lasting;
+    }
+
+    /** Whether all transactions read a column as the running statement does, so that it may start or use an index on it. */
+    boolean isShared(int column) {
+        if (column < shape.definition().firstWidth()) {
+            return true;
+        }
+        TableDef latest = context.definitions().apply(table.id());
+        return latest != null && latest.readsAlike(shape.definition(), column);
     }
 
     /** Notes a statement that is about to run, and says why it can't, if its table or one of its columns is gone. */

@@ -17,6 +17,9 @@ final class UsedColumns {
     private final BitSet places = new BitSet();
     private final BitSet written = new BitSet();
 
+    /** A plan doesn't say which of a new row's values are defaults, and the row gets one for each column that the plan lacks. */
+    private boolean writesWholeRows;
+
     /** The earliest definition that one of the statements was bound to. */
     private TableDef bound;
 
@@ -35,7 +38,7 @@ final class UsedColumns {
             }
             case WriterProtocol.LoadTemplate load -> {
                 load.table().visiblePlaces().forEach(used.places::set);
-                used.writeWholeRows();
+                used.writesWholeRows = true;
             }
             case WriterProtocol.UnchangedTemplate _,
                     WriterProtocol.DropTemplate _,
@@ -48,7 +51,9 @@ final class UsedColumns {
     void addAll(UsedColumns other) {
         places.or(other.places);
         written.or(other.written);
-        if (other.bound.generation() < bound.generation()) {
+        writesWholeRows |= other.writesWholeRows;
+        if (other.bound.generation() < bound.generation()
+                || (other.bound.generation() == bound.generation() && other.bound.revision() < bound.revision())) {
             bound = other.bound;
         }
     }
@@ -65,7 +70,7 @@ final class UsedColumns {
                                     + "\" was dropped after the statement was planned");
                 }
             }
-            if (latest.defaultsChangedSince(bound).stream().anyMatch(written::get)) {
+            if (latest.defaultsChangedSince(bound).stream().anyMatch(place -> writesWholeRows || written.get(place))) {
                 return new SqlError(
                         SqlState.UNDEFINED_COLUMN,
                         "a default of relation \"" + latest.name() + "\" was changed after the statement was planned");
@@ -74,16 +79,11 @@ final class UsedColumns {
         return null;
     }
 
-    /** A plan doesn't say which of its values are defaults. */
-    private void writeWholeRows() {
-        written.set(0, bound.columns().size());
-    }
-
     private void add(Write write) {
         switch (write) {
             case Write.Insert insert -> {
                 insert.given().forEach(places::set);
-                writeWholeRows();
+                writesWholeRows = true;
             }
             case Write.Upsert upsert -> {
                 add(upsert.insert());

@@ -118,6 +118,15 @@ public final class Workspace {
         }
     }
 
+    /** Visits the same tables, each as the source may {@linkplain TableWork#lastingDefinition learn of it}. */
+    public void forEachLastingDefinition(Consumer<TableDef> visitor) {
+        for (TableWork work : tables) {
+            if (work.loggedRows() > 0 || work.usesNumbers()) {
+                visitor.accept(work.lastingDefinition());
+            }
+        }
+    }
+
     /** What its commit makes of tables' last serial numbers. */
     public List<LastNumber> lastNumbers() {
         List<LastNumber> numbers = new ArrayList<>(0);

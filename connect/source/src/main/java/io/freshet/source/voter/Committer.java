@@ -342,7 +342,7 @@ final class Committer {
 
     /** Logs the definitions of the tables that the workspace is the first to write. */
     void defineTables(Workspace workspace) {
-        workspace.forEachWrittenTable(this::learn);
+        workspace.forEachLastingDefinition(this::learn);
     }
 
     private @Nullable SqlError refusalOf(Submission submission, Job job) {

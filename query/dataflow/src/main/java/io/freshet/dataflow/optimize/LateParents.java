@@ -86,10 +86,11 @@ final class LateParents {
         return deciding;
     }
 
-    /** Its table's primary key, which is never NULL, if the joined rows still have all of that. */
+    /** Its table's primary key, if the joined rows still have all of that. One that may hold a NULL can't be told from a missing parent's. */
     private static List<Integer> keyOf(Parent parent) {
         Node table = parent.node.op() instanceof Op.Filter ? parent.node.input() : parent.node;
         return (table.op() instanceof Op.Source(Plan.TableScan scan)
+                        && !scan.table().hasNullableKey()
                         && table.isUniqueOn(scan.table().primaryKey())
                         && scan.table().primaryKey().stream().allMatch(key -> parent.places.get(key) >= 0))
                 ? scan.table().primaryKey()

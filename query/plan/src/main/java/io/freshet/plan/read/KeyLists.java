@@ -3,6 +3,7 @@ package io.freshet.plan.read;
 import io.freshet.expr.Comparison;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
+import io.freshet.plan.TableDef;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,20 @@ public final class KeyLists {
     /** Null unless every row that passes has, in all these columns, the values of one of the lists. They read no column. */
     public static @Nullable List<List<Expr>> of(Expr condition, List<Integer> columns) {
         return of(condition, columns, (_, value) -> Exprs.columns(value).isEmpty());
+    }
+
+    /** Like {@link #of}, for a table's key. Where that may hold a NULL, so may the lists, and IS NOT DISTINCT FROM counts too. */
+    public static @Nullable List<List<Expr>> ofKey(Expr condition, TableDef table) {
+        return of(table.hasNullableKey() ? withEqualForNotDistinct(condition) : condition, table.primaryKey());
+    }
+
+    private static Expr withEqualForNotDistinct(Expr condition) {
+        return switch (condition) {
+            case Expr.Compare(Comparison operator, Expr left, Expr right)
+            when operator == Comparison.NOT_DISTINCT -> new Expr.Compare(Comparison.EQUAL, left, right);
+            case Expr.And _, Expr.Or _ -> condition.mapChildren(KeyLists::withEqualForNotDistinct);
+            default -> condition;
+        };
     }
 
     /** Whether {@link #of} has lists for some column. */

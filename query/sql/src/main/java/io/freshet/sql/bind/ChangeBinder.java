@@ -2,7 +2,6 @@ package io.freshet.sql.bind;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.expr.Comparison;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
@@ -97,7 +96,7 @@ final class ChangeBinder {
         List<Column> key = Lists.map(table.primaryKey(), row::get);
         Expr condition = perRow
                 ? Exprs.and(Lists.<Column, Expr>map(
-                        key, k -> new Expr.Compare(Comparison.EQUAL, inputs.atSource(k), inputs.before(k))))
+                        key, k -> new Expr.Compare(table.keyComparison(), inputs.atSource(k), inputs.before(k))))
                 : inputs.atSource(where);
         Write change = assignments.isEmpty()
                 ? new Write.Delete(table, condition)

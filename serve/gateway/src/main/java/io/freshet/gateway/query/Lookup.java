@@ -1,7 +1,6 @@
 package io.freshet.gateway.query;
 
 import io.freshet.core.Check;
-import io.freshet.expr.Comparison;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.Serial;
@@ -49,7 +48,7 @@ record Lookup(TableDef table, List<Integer> key, BitSet columns) {
                 ? null
                 : under(
                         table,
-                        Check.notNull(KeyLists.of(where, table.primaryKey()), "the row's key")
+                        Check.notNull(KeyLists.ofKey(where, table), "the row's key")
                                 .getFirst(),
                         returned);
     }
@@ -101,7 +100,7 @@ record Lookup(TableDef table, List<Integer> key, BitSet columns) {
             List<Expr> tests = new ArrayList<>();
             for (int place : table.primaryKey()) {
                 Expr part = column(place);
-                tests.add(new Expr.Compare(Comparison.EQUAL, part, new Expr.Param(parameter++, part.type())));
+                tests.add(new Expr.Compare(table.keyComparison(), part, new Expr.Param(parameter++, part.type())));
             }
             alternatives.add(Exprs.and(tests));
         }

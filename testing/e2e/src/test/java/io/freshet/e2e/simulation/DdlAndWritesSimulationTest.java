@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +99,94 @@ class DdlAndWritesSimulationTest {
         succeed(one, "ALTER TABLE a.old ALTER z DROP DEFAULT");
         succeed(two, "INSERT INTO a.old (id) VALUES (3)");
         assertThat(succeed(one, "SELECT array_agg(z ORDER BY id) FROM a.old")).isEqualTo("{1,1,2,NULL}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE a.old ADD z int DEFAULT 1, ALTER z SET DEFAULT 2",
+                "ALTER TABLE a.old ADD z int DEFAULT 1 | ALTER TABLE a.old ALTER z SET DEFAULT 2",
+                "ALTER TABLE a.old ADD z int NOT NULL DEFAULT 1 | ALTER TABLE a.old ALTER z DROP DEFAULT",
+                "ALTER TABLE a.old ADD z timestamptz DEFAULT now()"
+            })
+    void aStaleGatewayGivesNoNewRowTheValueThatWasMeantForOldOnes(String transactions) {
+        start(1);
+        sim.network().cut((from, to) -> from.startsWith("controller-") && to.equals("gateway-2"));
+        Pattern.compile(" \\| ").splitAsStream(transactions).forEach(each -> succeed(one, each));
+
+        assertThat(two.run("INSERT INTO a.old (id) VALUES (2)").state()).isEqualTo("42703");
+        succeed(two, "UPDATE a.old SET y = 7");
+        assertThat(succeed(one, "SELECT count(*) FROM a.old")).isEqualTo("1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"int DEFAULT 0, > 5", "text, > 'a'"})
+    void aColumnThatIsRolledBackLeavesNoIndex(String tried, String condition) {
+        start(1);
+        succeed(one, "INSERT INTO a.old SELECT generate_series(1, 4999)");
+        succeed(one, "BEGIN; ALTER TABLE a.old ADD z " + tried);
+        for (int look = 0; look < 3; look++) {
+            assertThat(succeed(one, "SELECT count(*) FROM a.old WHERE z " + condition))
+                    .isEqualTo("0");
+        }
+        succeed(one, "ROLLBACK");
+        succeed(one, "ALTER TABLE a.old ADD z int DEFAULT 100");
+        sim.runFor(ofMillis(2000));
+
+        succeed(one, "UPDATE a.old SET x = 1 WHERE z > 5");
+        assertThat(succeed(one, "SELECT count(*) FROM a.old WHERE x = 1")).isEqualTo("5000");
+    }
+
+    @Test
+    void anUncommittedColumnUsesNoIndexOfAnotherInItsPlace() {
+        start(1);
+        succeed(one, "INSERT INTO a.old SELECT generate_series(1, 4999)");
+        succeed(two, "BEGIN; ALTER TABLE a.old ADD z int DEFAULT 100");
+        sim.network().cut((from, to) -> from.startsWith("controller-") && to.equals("gateway-2"));
+        succeed(one, "ALTER TABLE a.old ADD w int DEFAULT 0");
+        for (int look = 0; look < 3; look++) {
+            assertThat(succeed(one, "SELECT count(*) FROM a.old WHERE w > 5")).isEqualTo("0");
+        }
+        sim.runFor(ofMillis(500));
+
+        assertThat(succeed(two, "SELECT count(*) FROM a.old WHERE z > 5")).isEqualTo("5000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aColumnThatIsRolledBackToASavepointNeverReachesTheSource(boolean hasBeenWritten) {
+        start(1);
+        succeed(one, "CREATE TABLE a.numbered (id serial PRIMARY KEY, v int)");
+        if (hasBeenWritten) {
+            succeed(one, "INSERT INTO a.numbered (v) VALUES (1)");
+        }
+        for (String each : List.of(
+                "BEGIN",
+                "SAVEPOINT s",
+                "INSERT INTO a.numbered (v) VALUES (2)",
+                "ROLLBACK TO s",
+                "ALTER TABLE a.numbered ADD x int NOT NULL",
+                "SELECT count(x) FROM a.numbered",
+                "ROLLBACK TO s",
+                "COMMIT")) {
+            succeed(one, each);
+        }
+
+        assertThat(succeed(one, "INSERT INTO a.numbered (v) VALUES (3) RETURNING id"))
+                .isEqualTo(hasBeenWritten ? "3" : "2");
+    }
+
+    @Test
+    void aWriteThatAQueryFeedsFindsARollupsRowsUnderNullKeys() {
+        start(1);
+        succeed(one, "CREATE TABLE a.totals ON EXPIRY AS SELECT x, y, count(*) AS n FROM a.old GROUP BY 1, 2");
+        succeed(one, "INSERT INTO a.totals VALUES (0, 1, 1), (0, NULL, 1), (NULL, NULL, 1)");
+        succeed(one, "UPDATE a.totals SET n = n + 1 WHERE n > (SELECT id FROM a.old) RETURNING x");
+        assertThat(succeed(one, "SELECT sum(n) FROM a.totals")).isEqualTo("6");
+
+        succeed(one, "DELETE FROM a.totals WHERE x = NULL AND y = NULL");
+        succeed(one, "DELETE FROM a.totals t USING a.old o WHERE t.x = o.x RETURNING n");
+        assertThat(succeed(one, "SELECT count(*) FROM a.totals")).isEqualTo("1");
     }
 
     @ParameterizedTest
