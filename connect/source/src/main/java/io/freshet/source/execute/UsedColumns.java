@@ -53,7 +53,7 @@ final class UsedColumns {
         written.or(other.written);
         writesWholeRows |= other.writesWholeRows;
         if (other.bound.generation() < bound.generation()
-                || (other.bound.generation() == bound.generation() && other.bound.revision() < bound.revision())) {
+                || (other.bound.generation().equals(bound.generation()) && other.bound.revision() < bound.revision())) {
             bound = other.bound;
         }
     }
