@@ -142,6 +142,14 @@ groups:
           summary: "{{ $labels.node }} refused a delta that didn't fit its view"
           description: "No client saw it, and the view is recomputed. It is a bug: report it with that node's log."
 
+      - alert: FreshetExpiryLate
+        expr: max by (job) (freshet_expiry_behind_seconds) > 600
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Rows expire {{ $value | humanizeDuration }} late"
+          description: "The clocks have leapt, or all machines were off. If the clocks are right, run freshet accept-time."
+
       - alert: FreshetBackupTooOld
         expr: time() - max by (job) (freshet_last_backup_timestamp_seconds) > 26 * 3600
         for: 1h

@@ -4,11 +4,13 @@ import io.freshet.catalog.CatalogChange;
 import io.freshet.catalog.CatalogDelta;
 import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.write.TransactionId;
+import io.freshet.controller.moments.ExpiryClock;
 import io.freshet.controller.placement.Placement;
 import io.freshet.controller.protocol.CatalogWrites;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlError;
 import io.freshet.core.codec.Codec;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.runtime.config.Membership;
 import java.util.List;
@@ -94,6 +96,11 @@ sealed interface Command {
             @Nullable SqlError refusal,
             @Nullable SwitchViews switched)
             implements Command {}
+
+    /** It counts only while some table expires. */
+    @Tag(21)
+    @Since(8)
+    record MarkExpiryClock(ExpiryClock.Mark mark) implements Command {}
 
     /** An encoded change of formats 2 to 4, and the format of the last release that replayed it, if that was not 0.4.0. */
     @Tag(50)

@@ -6,6 +6,7 @@ import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.consensus.Restore;
 import io.freshet.consensus.StateMachine;
 import io.freshet.controller.healing.Offers;
+import io.freshet.controller.moments.ExpiryClock;
 import io.freshet.controller.moments.VoterClocks;
 import io.freshet.controller.protocol.CatalogWrites;
 import io.freshet.controller.protocol.ControllerCalls;
@@ -77,11 +78,10 @@ public final class ControllerNode implements Node {
     @Override
     public NodeStatus status() {
         NodeStatus status = group.status(state.moments().lastSeq());
-        String preparing = leadership == null ? "" : leadership.preparations().describe();
-        return preparing.isEmpty()
+        String news = leadership == null ? "" : leadership.describe();
+        return news.isEmpty()
                 ? status
-                : new NodeStatus(
-                        status.ready(), status.leader(), status.position(), status.detail() + "; " + preparing);
+                : new NodeStatus(status.ready(), status.leader(), status.position(), status.detail() + "; " + news);
     }
 
     private void rehearse() {
@@ -106,11 +106,14 @@ public final class ControllerNode implements Node {
 
         @Override
         public Effect apply(byte[] command) {
-            Effect effect = state.apply(Command.CODEC.decode(command));
+            Command decoded = Command.CODEC.decode(command);
+            Effect effect = state.apply(decoded);
             if (leadership != null) {
                 leadership.applied(effect);
             } else if (effect instanceof Effect.MomentAdded(Moment moment)) {
                 clocks.ticks().passed(moment.tickMicros());
+            } else if (decoded instanceof Command.MarkExpiryClock(ExpiryClock.Mark mark)) {
+                clocks.expiry().passed(mark);
             }
             return effect;
         }

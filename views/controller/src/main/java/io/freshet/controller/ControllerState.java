@@ -8,6 +8,7 @@ import io.freshet.catalog.Property;
 import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.Checkpoint;
 import io.freshet.consensus.Restore;
+import io.freshet.controller.moments.ExpiryClock;
 import io.freshet.controller.moments.MomentLog;
 import io.freshet.controller.placement.Placement;
 import io.freshet.controller.placement.Run;
@@ -20,6 +21,7 @@ import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.core.codec.Codec;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.migrate.EarlierCatalog;
 import io.freshet.migrate.Release;
@@ -79,7 +81,8 @@ final class ControllerState {
                 CatalogReceipts.@Nullable Image receipts,
                 Map<Long, String> unfreedTables,
                 Witness.@Nullable Image witness,
-                List<Long> abortedTables)
+                List<Long> abortedTables,
+                @Since(8) ExpiryClock.@Nullable Mark expiryMark)
                 implements Image {}
     }
 
@@ -96,6 +99,7 @@ final class ControllerState {
     private Placement placement = Placement.EMPTY;
     private CatalogReceipts receipts = new CatalogReceipts(null);
     private Witness witness = new Witness(null);
+    private ExpiryClock.@Nullable Mark expiryMark;
 
     /** Until the first change, the cluster file says who the members are. */
     private Membership membership = Membership.NONE;
@@ -123,6 +127,11 @@ final class ControllerState {
 
     Witness witness() {
         return witness;
+    }
+
+    /** The last that was logged, unless no table expires. */
+    ExpiryClock.@Nullable Mark expiryMark() {
+        return expiryMark;
     }
 
     /** The built-in source of each dropped table whose rows it may still hold, by the table's id. */
@@ -163,6 +172,10 @@ final class ControllerState {
                 }
                 yield new Effect.Noted();
             }
+            case Command.MarkExpiryClock(ExpiryClock.Mark mark) -> {
+                keepExpiryMark(mark);
+                yield new Effect.Noted();
+            }
             case Command.Place place -> {
                 placement = placement.apply(place.change());
                 yield new Effect.Placed();
@@ -177,6 +190,13 @@ final class ControllerState {
                         || (view.since() != null
                                 && view.since().tombstones().frontiers().stream()
                                         .anyMatch(last -> last.has(Frontier.TIME))));
+    }
+
+    private void keepExpiryMark(ExpiryClock.@Nullable Mark mark) {
+        expiryMark = mark != null
+                        && catalog.properties(Property.Expiry.class).findAny().isPresent()
+                ? mark
+                : null;
     }
 
     private Moment addMoment(Command.AddMoment add) {
@@ -272,6 +292,7 @@ final class ControllerState {
                 .forEach(moments::forget);
         witness.releaseUnread(catalog, moments.heads());
         witness.noteDrops(before, catalog);
+        keepExpiryMark(expiryMark);
         for (TableDef table : before.tables()) {
             if (catalog.table(table.id()).isEmpty()
                     && before.followed(table.source()).isEmpty()) {
@@ -310,7 +331,8 @@ final class ControllerState {
                 receipts.image(),
                 unfreedTables,
                 witness.image(),
-                List.copyOf(abortedTables))));
+                List.copyOf(abortedTables),
+                expiryMark)));
         return () -> definitions.hasNext()
                 ? Image.CODEC.encode(new Image.Entries(definitions.next()))
                 : stretches.hasNext() ? Image.CODEC.encode(new Image.Moments(stretches.next())) : rest.nextPiece();
@@ -338,7 +360,8 @@ final class ControllerState {
                                     image.receipts(),
                                     Objects.requireNonNullElse(image.unfreedTables(), Map.of()),
                                     image.witness(),
-                                    Objects.requireNonNullElse(image.abortedTables(), List.of())));
+                                    Objects.requireNonNullElse(image.abortedTables(), List.of()),
+                                    null));
             }
         };
     }
@@ -355,6 +378,7 @@ final class ControllerState {
         unfreedTables.putAll(image.unfreedTables());
         abortedTables.clear();
         abortedTables.addAll(image.abortedTables());
+        expiryMark = image.expiryMark();
         membership = image.membership();
         onMembership.accept(membership);
     }

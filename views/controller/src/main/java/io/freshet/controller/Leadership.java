@@ -8,6 +8,7 @@ import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.consensus.client.WriterLink;
 import io.freshet.controller.healing.LostNodes;
 import io.freshet.controller.healing.Offers;
+import io.freshet.controller.moments.ExpiryTime;
 import io.freshet.controller.moments.MomentClock;
 import io.freshet.controller.moments.MomentFinder;
 import io.freshet.controller.moments.ScheduleFeeds;
@@ -52,6 +53,7 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -139,7 +141,12 @@ final class Leadership {
         desk = new CatalogDesk(state, CatalogBudget.USUAL_LIMIT_BYTES, this::propose);
         Restarts.note(group.memory(), state, desk, env.random());
         droppedTables = new DroppedTables(env, state, probes, desk, command -> propose(command, _ -> {}));
-        expiry = new ExpiryOrders(env, state::catalog, probes, clock);
+        expiry = new ExpiryOrders(
+                env,
+                state::catalog,
+                probes,
+                new ExpiryTime(clock, clocks.expiry(), state.expiryMark()),
+                this::proposeThen);
         planner = new Planner(state.moments(), 1 + standbys, env.random());
         preparations = new Preparations(
                 env, workers, state.moments(), probes::get, state.placement().runs());
@@ -184,8 +191,11 @@ final class Leadership {
         return schedules;
     }
 
-    Preparations preparations() {
-        return preparations;
+    /** What an operator should know, if anything. */
+    String describe() {
+        return Stream.of(preparations.describe(), expiry.describe())
+                .filter(each -> !each.isEmpty())
+                .collect(Collectors.joining("; "));
     }
 
     Dispatcher dispatcher() {
@@ -236,6 +246,7 @@ final class Leadership {
                         new ControllerCalls.CatalogVersion(state.catalog().version())));
             case ControllerCalls.RenewSinks renew ->
                 reply.accept(new ControllerCalls.SinkLeases(sinks.renew(reply.peer(), renew.held())));
+            case ControllerCalls.AcceptTime _ -> expiry.acceptTime(reply);
             case ControllerCalls.GetSinks _ -> reply.accept(new ControllerCalls.Sinks(sinks.statuses()));
             case ControllerCalls.GetLoad _ ->
                 reply.accept(new ControllerCalls.Load(groups().stream()

@@ -54,6 +54,7 @@ public final class RootCommand {
             ReplaceCommand.class,
             GoOnCommand.class,
             AcceptLossCommand.class,
+            AcceptTimeCommand.class,
             BenchCommand.class,
             BranchCommand.class,
             MergeCommand.class,

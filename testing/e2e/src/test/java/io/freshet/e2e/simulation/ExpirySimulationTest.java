@@ -2,10 +2,14 @@ package io.freshet.e2e.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.controller.client.ControllerClient;
 import io.freshet.controller.protocol.Watch;
 import io.freshet.e2e.ExpiryRecord;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Node;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.sim.FaultInjector;
+import io.freshet.sim.SimNode;
 import io.freshet.sim.Simulation;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -13,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -192,6 +197,83 @@ class ExpirySimulationTest {
         }
         sim.runFor(Duration.ofSeconds(60));
         assertThat(succeed("SELECT count(*) FROM a.pings")).isEqualTo("1");
+    }
+
+    /** Any number of clocks are wrong, by any amount and for up to minutes, while machines fail one at a time or all at once. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void noRowGoesEarlyWhateverTheClocksDo(long seed) {
+        start(seed);
+        succeed(EXPIRE);
+        succeed("INSERT INTO a.pings SELECT g, 1, %s + g * interval '1 s', 1 FROM generate_series(1, 2000) g"
+                .formatted(time(-HOUR)));
+        long began = now();
+        sim.runFor(Duration.ofSeconds(2));
+        Random random = new Random(seed * 7919);
+        for (int round = 0; round < 3; round++) {
+            Duration leap = Duration.ofSeconds(
+                    List.of(20L, HOUR, 365 * 24 * HOUR, -HOUR).get(round == 0 ? 1 : random.nextInt(4)));
+            boolean areAllWrong = round == 0 || random.nextBoolean();
+            List<SimNode> wrong = nodes().stream()
+                    .filter(_ -> areAllWrong || random.nextBoolean())
+                    .toList();
+            wrong.forEach(node -> node.jumpClock(leap));
+            sim.runFor(Duration.ofSeconds(random.nextInt(35)));
+            List<SimNode> failed = random.nextBoolean() ? nodes() : List.of(sim.node(scenario.controllerLeader()));
+            failed.forEach(random.nextBoolean() ? SimNode::losePower : SimNode::kill);
+            sim.runFor(Duration.ofSeconds(random.nextInt(5)));
+            failed.forEach(SimNode::restart);
+            sim.runFor(Duration.ofSeconds(40));
+            wrong.forEach(node -> node.jumpClock(leap.negated()));
+            sim.runFor(Duration.ofSeconds(10));
+            assertThat(secondsExpired()).as("round %d", round).isBetween(1L, now() - began + 1);
+        }
+    }
+
+    @Test
+    void aRestartMakesNothingLateAndARebootWaitsForAnOperator() {
+        start(1);
+        succeed(EXPIRE);
+        succeed("INSERT INTO a.pings SELECT g, 1, %s + g * interval '1 s', 1 FROM generate_series(1, 2000) g"
+                .formatted(time(-HOUR)));
+        long began = now();
+        stopAllForAMinute(SimNode::kill);
+        assertThat(now() - began - secondsExpired()).isBetween(-1L, 3L);
+
+        stopAllForAMinute(SimNode::losePower);
+        assertThat(now() - began - secondsExpired()).isBetween(58L, 70L);
+        assertThat(sim.node(scenario.controllerLeader())
+                        .instance(Node.class)
+                        .status()
+                        .detail())
+                .contains("freshet accept-time");
+
+        Env operator = sim.tool("operator");
+        operator.execute(() -> {
+            var _ = new ControllerClient(operator, _ -> {}).acceptTime();
+        });
+        sim.runFor(Duration.ofSeconds(2));
+        sim.node(scenario.controllerLeader()).restart();
+        sim.runFor(Duration.ofSeconds(5));
+        assertThat(now() - began - secondsExpired()).isBetween(-1L, 3L);
+    }
+
+    private void stopAllForAMinute(Consumer<SimNode> stop) {
+        sim.runFor(Duration.ofSeconds(3));
+        nodes().forEach(stop);
+        sim.runFor(Duration.ofMinutes(1));
+        nodes().forEach(SimNode::restart);
+        sim.runFor(Duration.ofSeconds(15));
+    }
+
+    private List<SimNode> nodes() {
+        return sim.config().nodes().stream().map(node -> sim.node(node.name())).toList();
+    }
+
+    /** Of 2,000 rows that fall due one a second. */
+    private long secondsExpired() {
+        client = SqlClient.patient(sim, gateways, "gateway-1");
+        return 2000 - Long.parseLong(succeed("SELECT count(*) FROM a.pings"));
     }
 
     @Test

@@ -25,6 +25,8 @@ import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.Outcome;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -119,6 +121,18 @@ public final class ControllerClient {
     public CompletableFuture<Long> restoreCatalog(List<CatalogChange> changes) {
         return CompletableFuture.supplyAsync(() -> writer().restore(changes), env)
                 .thenCompose(CatalogWriter.Commit::version);
+    }
+
+    /** Has expiry go by the cluster's time, and gives that. It fails with 55000 while the clocks are far from it. */
+    public CompletableFuture<Instant> acceptTime() {
+        return call(new ControllerCalls.AcceptTime(), READ_TIMEOUT, (reply, result) -> {
+            if (reply instanceof ControllerCalls.TimeAccepted(long micros)) {
+                result.complete(Instant.EPOCH.plus(micros, ChronoUnit.MICROS));
+            } else {
+                result.completeExceptionally(
+                        ((ControllerCalls.Rejected) reply).error().toException());
+            }
+        });
     }
 
     /** Gives a series of transaction ids that nobody else has had. It fails with 57P03 if cut off. */

@@ -138,8 +138,8 @@ public final class MomentClock {
         return OptionalLong.of(timeMicros);
     }
 
-    /** For what can't be undone: the time now, or the voters' clocks if they are behind it. */
-    public OptionalLong surelyPastMicros() {
+    /** The time now, or the voters' clocks if they are behind it. */
+    OptionalLong surelyPastMicros() {
         return read().isEmpty() ? OptionalLong.empty() : OptionalLong.of(timeMicros + Math.min(0, gapMicros));
     }
 
@@ -262,6 +262,10 @@ public final class MomentClock {
     }
 
     private long doubtMicros(long leap) {
-        return isRead.getAsBoolean() ? Math.max(DOUBT_MICROS, leap / LEAP_PER_DOUBT) : DOUBT_MICROS;
+        return isRead.getAsBoolean() ? longDoubtMicros(leap) : DOUBT_MICROS;
+    }
+
+    static long longDoubtMicros(long leap) {
+        return Math.max(DOUBT_MICROS, leap / LEAP_PER_DOUBT);
     }
 }

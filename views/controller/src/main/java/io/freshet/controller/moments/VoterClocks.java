@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ public final class VoterClocks {
     private final Env env;
     private final TickClock ticks;
     private final MachineClocks machines;
+    private final ExpiryClock expiry;
     private final List<Peer> peers = new ArrayList<>();
     private final Set<String> met = new HashSet<>();
     private final long startedNanos;
@@ -47,7 +49,15 @@ public final class VoterClocks {
         this.ticks = new TickClock(env);
         this.machines = new MachineClocks(env);
         this.startedNanos = env.nanoTime();
-        TickNote.keep(env, ticks);
+        this.expiry = new ExpiryClock(env, this::sleptMicros);
+        // The next process would take a guess for a measurement.
+        ClockNote.keep(
+                        env,
+                        "clock",
+                        () -> ticks.isSet() && !ticks.isGuess()
+                                ? Optional.of(new ClockNote.Reading(ticks.micros(), 0))
+                                : Optional.empty())
+                .ifPresent(noted -> ticks.recall(noted.micros()));
         Calls.serve(
                 env.network(),
                 PROTOCOL,
@@ -72,6 +82,10 @@ public final class VoterClocks {
 
     public TickClock ticks() {
         return ticks;
+    }
+
+    public ExpiryClock expiry() {
+        return expiry;
     }
 
     MachineClocks machines() {

@@ -6,6 +6,7 @@ import io.freshet.controller.load.RunLoad;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.net.Protocol;
@@ -65,7 +66,16 @@ public final class ControllerCalls {
     @Tag(31)
     public record GetSinks() implements Request {}
 
+    /** Has expiry go by the cluster's time from now on. Answered with {@link TimeAccepted} or {@link Rejected}. */
+    @Tag(21)
+    @Since(8)
+    public record AcceptTime() implements Request {}
+
     public sealed interface Reply {}
+
+    @Tag(21)
+    @Since(8)
+    public record TimeAccepted(long micros) implements Reply {}
 
     /** The sinks that a gateway is to run, each with its token. */
     @Tag(30)
