@@ -3,6 +3,7 @@ package io.freshet.source.voter;
 import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.consensus.client.WriterLink;
+import io.freshet.core.FreshPositions;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.runtime.Env;
@@ -234,9 +235,8 @@ final class Continuity {
         waiting.clear();
     }
 
-    /** Microseconds count faster than a source commits, so the time is beyond every position, even of an earlier skip. */
     private void skipUsedPositions() {
-        long fresh = Math.max(proposer.head() + 1, env.wallMicros());
+        long fresh = FreshPositions.after(proposer.head(), env.wallMicros());
         LOG.warn("This source may have lost commits after position {}. It goes on from {}.", proposer.head(), fresh);
         proposer.skipTo(fresh);
     }

@@ -3,7 +3,6 @@ package io.freshet.cli.backup;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.catalog.Catalog;
-import io.freshet.catalog.SourceDef;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.backup.BackupFolder.Manifest;
 import io.freshet.cli.cluster.ClusterFolder;
@@ -130,12 +129,23 @@ public final class Backup {
     }
 
     private static Summary write(LocalCluster cluster, Admin admin, BackupFiles backup) throws IOException {
-        Manifest manifest = findMoment(admin);
+        try (SavedLogs logs = new SavedLogs(admin.env())) {
+            return write(cluster, admin, backup, findMoment(admin, logs), logs);
+        }
+    }
+
+    private static Summary write(
+            LocalCluster cluster, Admin admin, BackupFiles backup, Manifest manifest, SavedLogs logs)
+            throws IOException {
         ClusterConfig config = withSourcesOf(manifest, admin.config());
         AtomicLong rows = new AtomicLong();
         AtomicLong readBack = new AtomicLong();
 
         List<SideBySide.Task> tasks = new ArrayList<>();
+        // These go first, since a change of leader loses an image.
+        for (String source : logs.sources()) {
+            tasks.add(() -> rows.addAndGet(logs.save(source, backup)));
+        }
         for (String source : config.sources()) {
             tasks.add(() -> {
                 try (PieceWriter writer = new PieceWriter(backup, source)) {
@@ -143,9 +153,6 @@ public final class Backup {
                     readBack.addAndGet(writer.finish());
                 }
             });
-        }
-        for (SourceDef source : SavedLogs.sourcesIn(manifest)) {
-            tasks.add(() -> rows.addAndGet(SavedLogs.save(admin.env(), source, backup)));
         }
         SideBySide.run(tasks);
         List<Integer> skipped = new ArrayList<>();
@@ -187,8 +194,8 @@ public final class Backup {
                 .toList());
     }
 
-    /** A moment of every built-in source, and the catalog as it was then. */
-    private static Manifest findMoment(Admin admin) {
+    /** A moment of every built-in source, and the catalog as it was then, and when the logs took their images. */
+    private static Manifest findMoment(Admin admin, SavedLogs logs) {
         ControllerClient controller = admin.controller();
         String obstacle = "";
         for (int i = 0; i < ATTEMPTS; i++) {
@@ -196,6 +203,7 @@ public final class Backup {
             catalog.tables().stream()
                     .filter(table -> table.notes().joint() != 0)
                     .forEach(table -> land(admin.env(), table));
+            logs.take(catalog);
             Moment moment = controller.takeMoment().join();
             List<String> builtIn = catalog.sources().stream()
                     .filter(source -> catalog.followed(source).isEmpty())
@@ -231,10 +239,11 @@ public final class Backup {
     private static boolean copyShard(LocalCluster cluster, Admin admin, int shard, BackupFolder backup)
             throws IOException {
         Map<String, NodeStatus> statuses = admin.statuses();
-        List<String> followers = admin.config().storeVoters(shard).stream()
+        List<String> voters = admin.config().storeVoters(shard);
+        List<String> followers = voters.stream()
                 .filter(voter -> isReadyFollower(statuses.get(voter)))
                 .toList();
-        if (followers.size() < 2) {
+        if (followers.size() < Math.max(2, voters.size() - 1)) {
             return false;
         }
         String voter = followers.getFirst();

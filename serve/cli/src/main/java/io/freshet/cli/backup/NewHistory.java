@@ -17,6 +17,7 @@ import io.freshet.cli.machines.Placer;
 import io.freshet.cli.machines.Steering;
 import io.freshet.cli.status.Admin;
 import io.freshet.connect.api.SealedPasswords;
+import io.freshet.core.FreshPositions;
 import io.freshet.migrate.EarlierSwaps;
 import io.freshet.plan.Padding;
 import io.freshet.plan.TableDef;
@@ -124,7 +125,10 @@ public final class NewHistory {
             require(
                     cluster.config().foundingSources().equals(original.sources()),
                     "the backup needs a cluster with the sources " + original.sources());
-            requireBeyondBackup(cluster.config().get(ClusterSetting.HISTORY_BASE));
+            require(
+                    cluster.config().get(ClusterSetting.HISTORY_BASE) > lastPosition(),
+                    "the backup has positions beyond this cluster's history, so some clock was wrong: begin again with empty folders, and the history "
+                            + freshBase());
             backup.verifyRows();
             steering.awaitReady(namesOf(cluster), Map.of());
             steering.raiseVersion();
@@ -227,17 +231,13 @@ public final class NewHistory {
         }
     }
 
-    /**
-     * The microseconds since 1970. They count faster than a source commits, so this is beyond every position of the old history, and of any earlier restore.
-     */
     private long freshBase() {
-        return requireBeyondBackup(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+        return FreshPositions.after(lastPosition(), ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
     }
 
-    private long requireBeyondBackup(long micros) {
-        long last = Arrays.stream(manifest.frontier().positions()).max().orElse(0);
-        require(micros > last, "this machine's clock is behind that of the restore which began the backup's history");
-        return micros;
+    private long lastPosition() {
+        return Arrays.stream(manifest.frontier().positions())
+                .reduce(original.get(ClusterSetting.HISTORY_BASE), Math::max);
     }
 
     private void load(Env env, String source) throws IOException {

@@ -11,9 +11,12 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -22,11 +25,15 @@ import java.util.regex.Pattern;
 /**
  * The backups under one prefix of a bucket. Each has a folder there, named by its time, its cluster and a random number. Clusters may share
  * a shelf: none prunes another's backups, or is restored in its place.
+ *
+ * <p>A backup ranks after all that its cluster had here when it began. If its time would not put it there, its name ends in one that does.
  */
 public final class Shelf implements AutoCloseable {
     private static final Pattern URL = Pattern.compile("(?i:s3)://([\\w.-]+)(?:/+(.*?))?/*");
+    private static final String STAMP = "(\\d{8}T\\d{6}\\.\\d{3}Z)";
+    private static final String RANK = "-ranks-as-";
     private static final Pattern OBJECT =
-            Pattern.compile("((\\d{8}T\\d{6}\\.\\d{3}Z)-(\\p{XDigit}{12})-\\p{XDigit}{8}/)[^/]+");
+            Pattern.compile("(" + STAMP + "-(\\p{XDigit}{12})-\\p{XDigit}{8}(?:" + RANK + STAMP + ")?/)[^/]+");
     private static final DateTimeFormatter TIME =
             DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
 
@@ -39,7 +46,7 @@ public final class Shelf implements AutoCloseable {
     private final Meter meter;
 
     /** One backup's folder. */
-    private record Entry(String prefix, String time, String cluster, boolean isWhole) {}
+    private record Entry(String prefix, String time, String rank, String cluster, boolean isWhole) {}
 
     /** Shows the progress of transfers on {@code progress}. */
     public Shelf(String url, BackupKey key, PrintWriter progress) throws IOException {
@@ -57,9 +64,20 @@ public final class Shelf implements AutoCloseable {
 
     /** A place for the cluster's next backup. Asking for it shows that the bucket can be reached. */
     public BucketBackup next(Series cluster) throws IOException {
+        return next(cluster, Instant.now());
+    }
+
+    BucketBackup next(Series cluster, Instant now) throws IOException {
         require(!isOneBackup(), this + " is a backup: name the prefix that it is under");
-        return at(prefix + TIME.format(Instant.now()) + "-" + cluster + "-"
-                + HexFormat.of().toHexDigits(new SecureRandom().nextInt()) + "/");
+        String rank = entries(List.of()).stream()
+                .filter(entry -> entry.cluster.equals(cluster.toString()))
+                .findFirst()
+                .map(latest -> TIME.parse(latest.rank, Instant::from).plusMillis(1))
+                .filter(now::isBefore)
+                .map(least -> RANK + TIME.format(least))
+                .orElse("");
+        return at(prefix + TIME.format(now) + "-" + cluster + "-"
+                + HexFormat.of().toHexDigits(new SecureRandom().nextInt()) + rank + "/");
     }
 
     /** When the cluster's latest whole backup here was begun. */
@@ -96,17 +114,19 @@ public final class Shelf implements AutoCloseable {
         String abandoned = TIME.format(Instant.now().minus(ABANDONED_AFTER));
         List<BucketBackup> deleted = new ArrayList<>();
         int kept = 0;
+        boolean isEarlier = false;
         for (Entry entry : entries(bucket.unfinished(prefix))) {
             if (!entry.cluster.equals(cluster.toString())) {
                 continue;
             }
             boolean isSurplus = entry.isWhole ? ++kept > keep : entry.time.compareTo(abandoned) < 0;
-            if (isSurplus && entry.prefix.compareTo(made.prefix()) < 0) {
+            if (isSurplus && isEarlier) {
                 at(entry.prefix).delete();
                 if (entry.isWhole) {
                     deleted.add(at(entry.prefix));
                 }
             }
+            isEarlier |= entry.prefix.equals(made.prefix());
         }
         return deleted;
     }
@@ -132,10 +152,14 @@ public final class Shelf implements AutoCloseable {
 
     /** The latest first. */
     private List<Entry> entries(List<String> uploading) throws IOException {
-        TreeMap<String, Entry> entries = new TreeMap<>();
+        Map<String, Entry> entries = new HashMap<>();
         uploading.forEach(object -> note(entries, object, false));
         bucket.list(prefix, (object, _) -> note(entries, object, true));
-        return List.copyOf(entries.reversed().values());
+        return entries.values().stream()
+                .sorted(Comparator.comparing(Entry::rank)
+                        .thenComparing(Entry::prefix)
+                        .reversed())
+                .toList();
     }
 
     private void note(Map<String, Entry> entries, String object, boolean isStored) {
@@ -145,7 +169,12 @@ public final class Shelf implements AutoCloseable {
             boolean isWhole = isStored && object.equals(folder + BucketBackup.LAST_OBJECT);
             entries.merge(
                     folder,
-                    new Entry(folder, name.group(2), name.group(3), isWhole),
+                    new Entry(
+                            folder,
+                            name.group(2),
+                            Objects.requireNonNullElse(name.group(4), name.group(2)),
+                            name.group(3),
+                            isWhole),
                     (known, next) -> known.isWhole ? known : next);
         }
     }

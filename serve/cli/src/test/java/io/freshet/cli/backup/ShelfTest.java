@@ -20,6 +20,8 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -160,6 +162,25 @@ class ShelfTest {
                 assertThat(shelf.latest().prefix()).isEqualTo(made.lastKey());
             }
             assertThat(bucket.list("overlap/").keySet()).allMatch(key -> key.startsWith(made.lastKey()));
+        }
+    }
+
+    @Test
+    void noClockDecidesWhichIsTheLatestOrIsPruned() throws IOException {
+        ClusterConfig cluster = cluster();
+        Series series = new Series(1);
+        try (Shelf shelf = shelf("clocks", KEY)) {
+            List<String> made = new ArrayList<>();
+            for (int daysAhead : List.of(0, 365, 0, 0, -365, 0, 700, 1)) {
+                BucketBackup backup = shelf.next(series, Instant.now().plus(Duration.ofDays(daysAhead)));
+                write(backup, cluster, new Content(1, 1));
+                finish(backup);
+                made.add(backup.prefix());
+
+                assertThat(shelf.prune(series, backup, 2).stream().map(BucketBackup::prefix))
+                        .isEqualTo(made.size() > 2 ? List.of(made.removeFirst()) : List.of());
+                assertThat(shelf.latest().prefix()).isEqualTo(backup.prefix());
+            }
         }
     }
 
