@@ -37,18 +37,19 @@ final class ClockNote {
 
     private boolean isWriting;
 
-    private ClockNote(Env env, String path) {
+    ClockNote(Env env, String path) {
         this.env = env;
         this.path = path;
     }
 
-    /** Gives what the clock would show now by an earlier process's note, and keeps the note true whenever the clock gives a reading. */
-    static Optional<Reading> keep(Env env, String path, Supplier<Optional<Reading>> clock) {
-        ClockNote note = new ClockNote(env, path);
-        env.every(
-                PERIOD,
-                () -> clock.get().ifPresent(reading -> env.uptime().ifPresent(now -> note.renew(reading, now))));
-        return env.uptime().flatMap(note::recall);
+    /** What the clock would show now, by an earlier process's note. */
+    Optional<Reading> recall() {
+        return env.uptime().flatMap(this::recall);
+    }
+
+    /** Keeps the note true from now on, whenever the clock gives a reading. */
+    void keep(Supplier<Optional<Reading>> clock) {
+        env.every(PERIOD, () -> clock.get().ifPresent(reading -> env.uptime().ifPresent(now -> renew(reading, now))));
     }
 
     private Optional<Reading> recall(Uptime now) {

@@ -19,6 +19,7 @@ public final class ExpiryClock {
 
     private final Env env;
     private final LongSupplier sleptMicros;
+    private final ClockNote note;
 
     /** What an earlier process noted, less {@link #localMicros}. */
     private final ClockNote.@Nullable Reading recalled;
@@ -31,10 +32,8 @@ public final class ExpiryClock {
     ExpiryClock(Env env, LongSupplier sleptMicros) {
         this.env = env;
         this.sleptMicros = sleptMicros;
-        this.recalled = ClockNote.keep(
-                        env,
-                        "expiry-clock",
-                        () -> era == 0 ? Optional.empty() : Optional.of(new ClockNote.Reading(micros(), era)))
+        this.note = new ClockNote(env, "expiry-clock");
+        this.recalled = note.recall()
                 .map(noted -> new ClockNote.Reading(noted.micros() - localMicros(), noted.era()))
                 .orElse(null);
     }
@@ -49,7 +48,7 @@ public final class ExpiryClock {
 
     /** Begins an era at this time. */
     void set(long micros) {
-        era = Math.max(micros, 1);
+        enter(Math.max(micros, 1));
         offsetMicros = micros - localMicros();
     }
 
@@ -61,10 +60,17 @@ public final class ExpiryClock {
     public void passed(Mark mark) {
         long logged = mark.micros() - localMicros();
         offsetMicros = mark.era() == era ? Math.max(offsetMicros, logged) : logged;
-        era = mark.era();
+        enter(mark.era());
         if (recalled != null && recalled.era() == era) {
             offsetMicros = Math.max(offsetMicros, recalled.micros());
         }
+    }
+
+    private void enter(long next) {
+        if (era == 0) {
+            note.keep(() -> Optional.of(new ClockNote.Reading(micros(), era)));
+        }
+        era = next;
     }
 
     private long localMicros() {

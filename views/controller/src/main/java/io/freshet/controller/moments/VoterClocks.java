@@ -50,14 +50,12 @@ public final class VoterClocks {
         this.machines = new MachineClocks(env);
         this.startedNanos = env.nanoTime();
         this.expiry = new ExpiryClock(env, this::sleptMicros);
+        ClockNote note = new ClockNote(env, "clock");
+        note.recall().ifPresent(noted -> ticks.recall(noted.micros()));
         // The next process would take a guess for a measurement.
-        ClockNote.keep(
-                        env,
-                        "clock",
-                        () -> ticks.isSet() && !ticks.isGuess()
-                                ? Optional.of(new ClockNote.Reading(ticks.micros(), 0))
-                                : Optional.empty())
-                .ifPresent(noted -> ticks.recall(noted.micros()));
+        note.keep(() -> ticks.isSet() && !ticks.isGuess()
+                ? Optional.of(new ClockNote.Reading(ticks.micros(), 0))
+                : Optional.empty());
         Calls.serve(
                 env.network(),
                 PROTOCOL,
