@@ -93,7 +93,7 @@ public interface ReplicatedGroup<R> {
     /** Whether the state machine was last told that it leads. A deposed leader may not know yet. */
     boolean isLeader();
 
-    /** Asks the leader, if there is one, to hand the lead to this member. It may not, so ask again.  */
+    /** Asks the leader, if there is one, to hand the lead to this member. It may not, so ask again. */
     void askForLead();
 
     /** The term of the current leadership, or of the last one that this member had. */

@@ -248,4 +248,24 @@ class FailoverTest {
             }
         };
     }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 8, 16, 24})
+    void aMemberThatIsCatchingUpFromALostLeaderHelpsToElectTheNext(long seed) {
+        SimulatedGroup three = new SimulatedGroup(seed);
+        three.commit(5);
+        SimNode lost = three.leader();
+        SimNode behind = three.followers().getFirst();
+        behind.kill();
+        three.commit(300);
+        behind.restart();
+        three.sim.runUntil(() -> three.member(behind.name()).status().detail().equals("catching up"));
+        lost.losePower();
+        Duration lostAt = three.sim.elapsed();
+
+        three.sim.runUntil(() -> three.names.stream()
+                .anyMatch(name ->
+                        !name.equals(lost.name()) && three.member(name).group.isLeader()));
+        assertThat(three.sim.elapsed().minus(lostAt)).isLessThan(Duration.ofSeconds(1));
+    }
 }

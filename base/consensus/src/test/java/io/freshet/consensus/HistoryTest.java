@@ -15,6 +15,8 @@ import io.freshet.runtime.net.Outcome;
 import io.freshet.sim.SimDisk;
 import io.freshet.sim.SimNode;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,28 +68,51 @@ class HistoryTest {
         assertThat(group.history).hasSize(21);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 5})
-    void theFolderOfACopyThatWentItsOwnWayIsNotFollowed(int commands) {
-        SimulatedGroup copy = new SimulatedGroup(4);
+    /** The first follower's folder in a copy of the group that has had three elections and these commands, if it knows of a commit there only by a command. */
+    private Optional<SimDisk.Copy> folderOfACopy(long seed, int commands) {
+        SimulatedGroup copy = new SimulatedGroup(seed);
         for (SimNode node : nodes()) {
             SimNode twin = copy.sim.node(node.name());
             twin.kill();
             twin.disk().restore(node.disk().copy());
         }
         for (int i = 0; i < 3; i++) {
-            copy.names.forEach(name -> copy.sim.node(name).kill());
-            copy.names.forEach(name -> copy.sim.node(name).start(env -> new ListNode(env, new ListNode.Observer() {})));
+            restartAll(copy);
             copy.sim.runFor(ofSeconds(2));
         }
         var client = copy.newClient("another");
         for (int i = 0; i < commands; i++) {
             copy.sim.<Outcome<ListNode.Size>>await(done -> client.call(new ListNode.Add(0, 0), ofSeconds(5), done));
         }
+
+        SimDisk.Copy folder = copy.sim.node(first.name()).disk().copy();
+
+        // A follower that gets an election's entry late stores it with the news that it is committed.
+        restartAll(copy);
+        copy.sim.runUntil(() -> copy.member(first.name()).status().detail().contains("leader"));
+        boolean differs = !group.member(leader.name())
+                .group
+                .continues(copy.member(first.name()).group.bookmark());
+        return Optional.of(folder).filter(_ -> differs == (commands > 0));
+    }
+
+    private static void restartAll(SimulatedGroup copy) {
+        copy.names.forEach(name -> copy.sim.node(name).kill());
+        copy.names.forEach(name -> copy.sim.node(name).start(env -> new ListNode(env, new ListNode.Observer() {})));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void theFolderOfACopyThatWentItsOwnWayIsNotFollowed(int commands) {
+        SimDisk.Copy folder = IntStream.range(4, 24)
+                .mapToObj(seed -> folderOfACopy(seed, commands))
+                .flatMap(Optional::stream)
+                .findFirst()
+                .orElseThrow();
         group.commit(10);
         group.settle();
         nodes().forEach(SimNode::kill);
-        first.disk().restore(copy.sim.node(first.name()).disk().copy());
+        first.disk().restore(folder);
         first.start(env -> new ListNode(env, new ListNode.Observer() {}));
         List.of(leader, second).forEach(SimNode::restart);
         group.sim.runFor(ofSeconds(3));

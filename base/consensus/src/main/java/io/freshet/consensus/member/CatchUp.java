@@ -1,5 +1,6 @@
 package io.freshet.consensus.member;
 
+import io.freshet.consensus.raft.RaftMessage;
 import io.freshet.consensus.storage.CheckpointLog;
 import io.freshet.consensus.storage.CheckpointLog.Manifest;
 import io.freshet.consensus.storage.FilePart;
@@ -36,6 +37,7 @@ final class CatchUp {
         void onCatchUpEnded();
     }
 
+    private final Env env;
     private final String source;
     private final RaftLog ledger;
     private final CheckpointLog checkpoints;
@@ -46,9 +48,13 @@ final class CatchUp {
     private Deque<FilePart> missingParts = new ArrayDeque<>();
     private @Nullable Manifest downloading;
     private long unsyncedBytes;
+    private long heardNanos;
+    private boolean isVoteWanted;
 
     CatchUp(Env env, String source, Recovery parts, Checkpointer checkpointer, Listener listener) {
+        this.env = env;
         this.source = source;
+        this.heardNanos = env.nanoTime();
         this.ledger = parts.ledger();
         this.checkpoints = parts.checkpoints();
         this.applier = parts.applier();
@@ -62,6 +68,21 @@ final class CatchUp {
         call(new Transfer.EntriesAfter(ledger.committed().index()));
     }
 
+    void onMessage(String member, PeerMessage message) {
+        if (message instanceof PeerMessage.Raft(RaftMessage.Canvass _)) {
+            isVoteWanted = true;
+        } else if (member.equals(source)) {
+            heardNanos = env.nanoTime();
+        }
+    }
+
+    /** A stopped engine can't vote, so the attempt ends once its source is lost and another member stands for election. */
+    void giveWayToElection(Duration failureTimeout) {
+        if (isVoteWanted && env.nanoTime() - heardNanos > failureTimeout.toNanos()) {
+            client.giveUp("it is silent, and the group needs a leader");
+        }
+    }
+
     private void call(Transfer.Request request) {
         client.call(request, TIMEOUT, outcome -> {
             switch (outcome) {
@@ -73,6 +94,7 @@ final class CatchUp {
     }
 
     private void handle(Transfer.Reply reply) {
+        heardNanos = env.nanoTime();
         switch (reply) {
             case Transfer.Entries entries -> take(entries);
             case Transfer.UseCheckpoint(Manifest checkpoint) -> {

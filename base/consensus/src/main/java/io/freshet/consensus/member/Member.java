@@ -75,6 +75,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
     private final BusySignal busySignal;
     private Phase phase = Phase.OPENING;
     private @Nullable RaftEngine engine;
+    private @Nullable CatchUp catchUp;
 
     /** The term that it led when the group grew. */
     private @Nullable Integer ledUntilGrowthIn;
@@ -266,7 +267,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
         peers.greet();
     }
 
-    /** Another leader would meet the load with cold code, and its tables in files. None can be elected until the last founder has grown. */
+    /** Another leader would meet the load with cold code. None can be elected until the last founder has grown. */
     private void standFirstIfDue() {
         if (engine != null && ledUntilGrowthIn != null && ledUntilGrowthIn == ledger.term()) {
             engine.standFirst();
@@ -296,6 +297,9 @@ public final class Member<R> implements ReplicatedGroup<R> {
             quarantine.ask();
             admission.rejoin();
             runIfAdmitted();
+        }
+        if (catchUp != null) {
+            catchUp.giveWayToElection(settings.tuning().failureTimeout());
         }
         if (phase == Phase.RUNNING && whyNotReady().isEmpty()) {
             folder.noteCaughtUp();
@@ -368,6 +372,9 @@ public final class Member<R> implements ReplicatedGroup<R> {
             }
             if (!isHeard || !hasRecovered()) {
                 return;
+            }
+            if (catchUp != null) {
+                catchUp.onMessage(member, message);
             }
             switch (message) {
                 case PeerMessage.Hello _, PeerMessage.Who _ -> {}
@@ -448,16 +455,19 @@ public final class Member<R> implements ReplicatedGroup<R> {
             Check.notNull(engine, "the engine").stop();
             engine = null;
             phase = Phase.CATCHING_UP;
-            new CatchUp(env, leader, recovery, checkpointer, this).fetch();
+            catchUp = new CatchUp(env, leader, recovery, checkpointer, this);
+            catchUp.fetch();
         }
 
         @Override
         public void onCheckpointFetched() {
+            catchUp = null;
             recover();
         }
 
         @Override
         public void onCatchUpEnded() {
+            catchUp = null;
             run();
         }
 

@@ -41,6 +41,11 @@ public final class CallClient<Q, R> {
         link.send(new Calls.Request(id, protocol.requests().encode(request)));
     }
 
+    /** Ends the calls in flight now, with unknown outcomes. */
+    public void giveUp(String reason) {
+        List.copyOf(pending.keySet()).forEach(id -> finish(id, new Outcome.Unknown<>(reason)));
+    }
+
     /** Drops the link and forgets the calls in flight. */
     public void close() {
         if (link != null) {
