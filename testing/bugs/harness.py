@@ -125,7 +125,7 @@ class Cluster:
         self.freshet("down", check=False)
 
     def upgrade(self, launcher="./freshet"):
-        """Stops every node, and starts them with another release. This one converts a cluster of 0.4.0 or earlier."""
+        """Stops every node, and starts them with another release. This one converts a cluster of 0.4.1 or earlier."""
         self.down()
         self.launcher = launcher
         self.up()

@@ -1,4 +1,4 @@
-"""Sessions replace the parts of one report at once, while the cluster goes from 0.4.1 to this release. No bug is known.
+"""Sessions replace the parts of one report at once, while the cluster goes from 0.5.0 to this release. No bug is known.
 
 Promise: P19, P52, P124 and P157.
 Steps: five sessions on two gateways each replace one part, alone and in migrations. They do so with a new gateway under an old
@@ -20,7 +20,7 @@ PARTS = [
     "FUNCTION times(n int) RETURNS int RETURN {} * n",
     "MATERIALIZED VIEW report AS SELECT i, t, n, f, {} AS r FROM total, side",
 ]
-cluster = Cluster("--sources", "a", "--workers", "1", memory_mb=4000, launcher=release("1f468dc9"))
+cluster = Cluster("--sources", "a", "--workers", "1", memory_mb=4000, launcher=release("24d312d2"))
 db = cluster.connect()
 db.execute("CREATE TABLE a.unit (id int PRIMARY KEY); INSERT INTO a.unit VALUES (1)")
 for part in PARTS:

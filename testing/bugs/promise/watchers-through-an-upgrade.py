@@ -1,4 +1,4 @@
-"""No bug was found: subscribers and live queries stay right while a cluster of 0.4.1 is upgraded under them.
+"""No bug was found: subscribers and live queries stay right while a cluster of 0.5.0 is upgraded under them.
 
 Promises: P330 and P331, and docs/operations/upgrading.md, "subscribers resume".
 Steps: four gateways, so that two follow each view through its owners. First only one is new, then every node is, and then the version is raised.
@@ -21,7 +21,7 @@ import psycopg
 from harness import Cluster, release, until, verdict
 
 GATEWAYS = 4
-cluster = Cluster("--sources", "a,hr", "--workers", "2", memory_mb=8000, launcher=release("1f468dc9"))
+cluster = Cluster("--sources", "a,hr", "--workers", "2", memory_mb=8000, launcher=release("24d312d2"))
 cluster.freshet("apply", "--gateways", str(GATEWAYS))
 db = cluster.connect()
 db.execute("CREATE TABLE a.t (id int PRIMARY KEY, n int); CREATE TABLE hr.t (id int PRIMARY KEY, n int)")

@@ -1,7 +1,7 @@
 """A commit took 4.3 s in a rolling upgrade.
 
 Promise: P123 and P41, writes resume within 1 s.
-Steps: eight clients insert while 0.4.0 is upgraded. One that is let go sends its row again to the other gateway.
+Steps: eight clients insert while the last release is upgraded. One that is let go sends its row again to the other gateway.
 Expected: no error but the 57P01 with which each session ends (P64), so no row sent twice has landed twice, and no commit of over 1 s. It needs a quiet machine.
 """
 
@@ -15,7 +15,7 @@ from contextlib import suppress
 import psycopg
 from harness import Cluster, attempt, release, verdict
 
-cluster = Cluster("--sources", "a", "--workers", "2", memory_mb=5000, launcher=release("1f468dc9"))
+cluster = Cluster("--sources", "a", "--workers", "2", memory_mb=5000, launcher=release("24d312d2"))
 cluster.connect().execute(
     "CREATE TABLE a.t (id int PRIMARY KEY); CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM a.t"
 )

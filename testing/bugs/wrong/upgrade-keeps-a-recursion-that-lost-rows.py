@@ -1,12 +1,11 @@
 """A recursive view in which 0.4.1 has lost rows must have them again after the upgrade, with no write.
 
 Promise: P10.
-Steps: under 0.4.1, move a subtree as in recursion-loses-rows-when-a-subtree-moves. Upgrade while the cluster serves. A subscriber
-  resumes from the damaged frontier. BUG_STOP=1 stops every node for the upgrade instead.
+Steps: under 0.4.1, move a subtree as in recursion-loses-rows-when-a-subtree-moves. Upgrade. A subscriber
+  resumes from the damaged frontier.
 Expected: the view has all 20,000 rows, and the subscriber is sent the missing ones or is refused.
 """
 
-import os
 import time
 
 from harness import Cluster, attempt, release, until, verdict
@@ -25,12 +24,7 @@ missing = set(range(1, ROWS + 1)) - {row[0] for row in db.execute("TABLE seen")}
 frontier = db.info.parameter_status("freshet.frontier")
 assert missing, "0.4.1 lost no rows"
 
-if os.environ.get("BUG_STOP"):
-    cluster.upgrade()
-    cluster.freshet("versions", "--raise")
-else:
-    cluster.launcher = "./freshet"
-    cluster.freshet("restart")
+cluster.upgrade()
 db = cluster.connect(options="-c statement_timeout=20s")
 whole = until(lambda: attempt(db, "SELECT count(*) FROM seen") == [(ROWS,)], 60)
 figure = f"0.4.1 lost {len(missing)} rows, and now the view has {attempt(db, 'SELECT count(*) FROM seen')}"

@@ -1,6 +1,6 @@
-"""Sinks that 0.4.1 made, handed to and fro between a gateway of 0.4.1 and one of this build, and then through the raise.
+"""Sinks that 0.5.0 made, handed to and fro between a gateway of 0.5.0 and one of this build, and then through the raise.
 
-Each target must come to equal the view at every step, and no row or record may be written that changes nothing. What 0.4.1 left wrong
+Each target must come to equal the view at every step, and no row or record may be written that changes nothing. What 0.5.0 left wrong
 must be mended, and a table whose sink it dropped is refused only if somebody has written there since.
 """
 
@@ -9,7 +9,7 @@ import json
 from brokers import Brokers
 from harness import Cluster, Postgres, attempt, release, until, verdict
 
-OLD = release("1f468dc9")
+OLD = release("24d312d2")
 kafka, server = Brokers(), Postgres()
 cluster = Cluster("--sources", "s", "--workers", "1", memory_mb=4000, launcher=OLD)
 target, problems, gateway = server.connect(prepare_threshold=None), [], 1
@@ -72,7 +72,7 @@ for name in "running", "stopped", "dropped", "reused":
     send(table_sink(name))
 for key in "id", "tag":
     send(f"CREATE SINK by_{key} FROM v INTO KAFKA (brokers '{kafka.plain}', topic 'by_{key}', key ({key}))")
-change("0.4.1 fills them", "stopped", "dropped", "reused")
+change("0.5.0 fills them", "stopped", "dropped", "reused")
 send("ALTER SINK stopped STOP; DROP SINK dropped; DROP SINK reused")
 target.execute("""
     UPDATE running SET n = -1 WHERE id = 2; INSERT INTO reused VALUES (-1, -1);
@@ -84,11 +84,11 @@ for _ in range(2):
     hand_to(2, OLD)
     change("this build goes on, and mends what differs")
     hand_to(1, "./freshet")
-    change("0.4.1 goes on")
+    change("0.5.0 goes on")
 gateway = 2
-expect("this build stops a sink that 0.4.1 holds", send("ALTER SINK running STOP; ALTER SINK by_id STOP") == [])
+expect("this build stops a sink that 0.5.0 holds", send("ALTER SINK running STOP; ALTER SINK by_id STOP") == [])
 gateway = 1
-expect("0.4.1 starts it", send("ALTER SINK running START; ALTER SINK by_id START") == [])
+expect("0.5.0 starts it", send("ALTER SINK running START; ALTER SINK by_id START") == [])
 change("it goes on")
 cluster.launcher = "./freshet"
 cluster.freshet("restart")

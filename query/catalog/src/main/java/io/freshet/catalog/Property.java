@@ -26,14 +26,32 @@ public sealed interface Property extends CatalogEntry {
 
     /** Whether it holds what a statement said. The others are the catalog's own notes, which a new history starts without. */
     default boolean isDeclared() {
-        return this instanceof Owner
-                || this instanceof Comment
-                || this instanceof Setting
-                || this instanceof DefaultGrant
-                || this instanceof Renounced
-                || this instanceof Departed
-                || this instanceof Expiry
-                || this instanceof Rollup;
+        return switch (this) {
+            case Owner _,
+                    Comment _,
+                    Setting _,
+                    DefaultGrant _,
+                    Renounced _,
+                    Departed _,
+                    Expiry _,
+                    Rollup _,
+                    RollupQuery _ -> true;
+            case Version _,
+                    Naming _,
+                    Passing _,
+                    Contested _,
+                    NamesVersion _,
+                    FormerSource _,
+                    Eras _,
+                    MadeAgain _,
+                    MadeIn _,
+                    UnfinishedRun _,
+                    Backups _,
+                    FormerNames _,
+                    Spared _,
+                    SwappedInput _,
+                    Traded _ -> false;
+        };
     }
 
     default boolean belongsIn(Catalog catalog) {

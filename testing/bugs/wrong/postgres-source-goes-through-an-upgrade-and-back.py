@@ -1,9 +1,9 @@
-"""A PostgreSQL source of 0.4.1 must go on through a rolling upgrade, back again, and through the raise, with no new copy.
+"""A PostgreSQL source of 0.5.0 must go on through a rolling upgrade, back again, and through the raise, with no new copy.
 
 Promise: builds that share a cluster version serve side by side, and what a release has stored opens whole.
-Steps: follow two databases with 0.4.1, under transfers between accounts. Restart node by node into this release, back into 0.4.1, and
+Steps: follow two databases with 0.5.0, under transfers between accounts. Restart node by node into this release, back into 0.5.0, and
   forward again. Raise the version, stop and start. After each step, wait for a position of the server's, and resume a subscription from the
-  first frontier. Restore a backup of 0.4.1, and one of this release.
+  first frontier. Restore a backup of 0.5.0, and one of this release.
 Expected: every total is right, and each source has taken one snapshot. No release has the bug: this guards the earlier forms of a
   source's definition, cursors, readings and copies, which this release converts.
 """
@@ -14,7 +14,7 @@ import time
 
 from harness import PORT, SCRATCH, Cluster, Postgres, Restored, attempt, release, until, verdict
 
-earlier = release("1f468dc9")
+earlier = release("24d312d2")
 server = Postgres(settings=["fsync=off"])
 server.connect().execute("CREATE DATABASE other")
 upstreams = {"s": server.connect(), "t": server.connect("other")}
