@@ -7,6 +7,7 @@ import io.freshet.core.SqlState;
 import io.freshet.runtime.Env;
 import io.freshet.source.SourceProbe;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -116,6 +117,9 @@ public interface Connector {
 
         /** Freshet's catalog, as this node last heard of it. */
         Catalog catalog();
+
+        /** The controller's monotonic clock, which counts outages too and is the same on every node. It is empty until it has been heard. */
+        OptionalLong tickMicros();
 
         /** Checks with the controller's quorum that the source is still so defined. It fails with a {@link Stall}. */
         CompletableFuture<Catalog> confirmSource();

@@ -26,15 +26,34 @@ public final class StampedEdits {
 
     /** Gives the key this row, or with null none. Values that are marked as unchanged come from the stored row. */
     public static void put(RowBuilder out, long tableId, Slice key, @Nullable Slice row, long lane, long time) {
-        Changes.append(
-                out,
-                tableId,
-                key,
-                Slice.of(new RowBuilder().addNull().addNull().addWord(lane).addWord(time)),
-                row);
+        Changes.append(out, tableId, key, Slice.of(stamp(lane, time)), row);
     }
 
-    /** The lane and the time of an edit with this old key, or null if it is of another kind. */
+    /**
+     * The same, from cluster version 8, for a stream that leaves unchanged values out. Such a value comes from the key's latest put that
+     * has it, in whichever lane, and fails if a put that was never read may have changed it.
+     *
+     * @param offset its place in its lane
+     * @param unbrokenFrom every put of the key that its lane has had from this place on has been read
+     */
+    public static void putPartial(
+            RowBuilder out,
+            long tableId,
+            Slice key,
+            @Nullable Slice row,
+            long lane,
+            long time,
+            long offset,
+            long unbrokenFrom) {
+        Changes.append(
+                out, tableId, key, Slice.of(stamp(lane, time).addWord(offset).addWord(unbrokenFrom)), row);
+    }
+
+    private static RowBuilder stamp(long lane, long time) {
+        return new RowBuilder().addNull().addNull().addWord(lane).addWord(time);
+    }
+
+    /** The lane and the time of an edit with this old key, and what more a partial one has; or null if it is of another kind. */
     public static @Nullable Slice stampIn(@Nullable Slice oldKey) {
         return oldKey != null
                         && oldKey.length() > MARK_BYTES

@@ -3,6 +3,7 @@ package io.freshet.kafka.decode;
 import io.freshet.connect.api.Edits;
 import io.freshet.connect.api.StampedEdits;
 import io.freshet.core.Check;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -52,6 +53,8 @@ public final class RecordDecoder {
     private final Datum[] values;
     private final RowBuilder key = new RowBuilder();
     private final RowBuilder row = new RowBuilder();
+    private final boolean isPartial;
+    private long unbrokenFrom;
 
     /** What has become of a record. */
     public enum Outcome {
@@ -85,6 +88,7 @@ public final class RecordDecoder {
         this.metadataPlaces =
                 spec.metadata().values().stream().mapToInt(place -> place).toArray();
         this.values = new Datum[cells.size()];
+        this.isPartial = spec.envelope() == Envelope.DEBEZIUM && ClusterVersion.spoken() >= 8;
     }
 
     /** Fetches the schemas that a record names. */
@@ -110,10 +114,21 @@ public final class RecordDecoder {
         Edits.insert(out, errorsId, Slice.of(new RowBuilder().addWord(serial)), Slice.of(row));
     }
 
-    public Outcome decode(ConsumerRecord<byte[], byte[]> record, long serial, RowBuilder out) {
+    /** @param unbrokenFrom the cleaner has taken no unread record of its key from this offset of its partition on */
+    public Outcome decode(ConsumerRecord<byte[], byte[]> record, long serial, long unbrokenFrom, RowBuilder out) {
+        this.unbrokenFrom = unbrokenFrom;
+        return decode(record, serial, false, out);
+    }
+
+    /** For a record that may be from before the table was emptied, or from after. Its row is unknown. */
+    public Outcome decodeBesideTruncation(ConsumerRecord<byte[], byte[]> record, long serial, RowBuilder out) {
+        return decode(record, serial, true, out);
+    }
+
+    private Outcome decode(ConsumerRecord<byte[], byte[]> record, long serial, boolean isUnordered, RowBuilder out) {
         try {
             if (spec.isKeyed()) {
-                return put(record, out);
+                return put(record, isUnordered, out);
             }
             if (record.value() == null && !valueFields.isEmpty()) {
                 throw new BadRecord("it has no value");
@@ -128,7 +143,7 @@ public final class RecordDecoder {
         }
     }
 
-    private Outcome put(ConsumerRecord<byte[], byte[]> record, RowBuilder out) {
+    private Outcome put(ConsumerRecord<byte[], byte[]> record, boolean isUnordered, RowBuilder out) {
         try {
             if (spec.envelope() == Envelope.DEBEZIUM
                     && record.key() == null
@@ -163,6 +178,10 @@ public final class RecordDecoder {
             } else if (hasRow) {
                 readValue(record.value());
             }
+            if (hasRow && isUnordered) {
+                throw new BadRecord(
+                        "it has the timestamp of a truncation in another partition, so either may be the later");
+            }
             stamp(record, hasRow ? rowOf(record) : null, out);
             return Outcome.TAKEN;
         } catch (RuntimeException e) {
@@ -172,7 +191,19 @@ public final class RecordDecoder {
     }
 
     private void stamp(ConsumerRecord<byte[], byte[]> record, @Nullable Slice stored, RowBuilder out) {
-        StampedEdits.put(out, table.id(), Slice.of(key), stored, record.partition(), record.timestamp());
+        if (isPartial) {
+            StampedEdits.putPartial(
+                    out,
+                    table.id(),
+                    Slice.of(key),
+                    stored,
+                    record.partition(),
+                    record.timestamp(),
+                    record.offset(),
+                    unbrokenFrom);
+        } else {
+            StampedEdits.put(out, table.id(), Slice.of(key), stored, record.partition(), record.timestamp());
+        }
     }
 
     private Slice failure(ConsumerRecord<byte[], byte[]> record, String what, String remedy) {

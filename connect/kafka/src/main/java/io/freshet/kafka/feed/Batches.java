@@ -6,15 +6,15 @@ import io.freshet.connect.api.Observation;
 import io.freshet.connect.api.Stall;
 import io.freshet.connect.api.Standing;
 import io.freshet.core.row.RowBuilder;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Makes the stream's batches: for each {@link Cut} in turn, the records before it. It belongs to its connection's thread. */
 final class Batches {
@@ -23,6 +23,9 @@ final class Batches {
 
     private static final long STUCK_NANOS = Brokers.PATIENCE.toNanos();
 
+    /** How long a loss waits for the other partitions' verdicts, so that one RESYNC accepts all that one fault has done. */
+    private static final long DOUBT_NANOS = Duration.ofSeconds(2).toNanos();
+
     private final KafkaLink link;
     private final Brokers brokers;
     private final Streams streams;
@@ -30,6 +33,7 @@ final class Batches {
     private final Numbering numbering;
     private final RowBuilder edits = new RowBuilder();
     private Cut passed = Cut.NONE;
+    private @Nullable Long lostAtNanos;
     private long ticket;
     private int turn;
     private volatile long shownHead = -1;
@@ -53,18 +57,20 @@ final class Batches {
         if (failure != null) {
             throw failure;
         }
+        noteLosses();
         Cut cut = next();
         boolean hasAll = !readings.pending().isEmpty();
         boolean isPressed = false;
         for (TableStream stream : streams.all()) {
             long[] ends = cut.endsOf(stream.topic.name());
-            Fetcher fetcher = stream.fetcher();
-            stream.check(brokers);
-            fetcher.want(ends);
-            hasAll &= !stream.isAwaited() || fetcher.hasFetched(ends);
-            if (stream.place().loss() != null || (fetcher.isFilling() && fetcher.holdsAnyBefore(ends))) {
+            Arrivals arrivals = stream.arrivals;
+            stream.fetcher.check();
+            stream.fetcher.follow(readings.latest().leadersOf(stream.topic.name()));
+            arrivals.want(ends);
+            hasAll &= !stream.isAwaited() || arrivals.hasFetched(cut);
+            if (stream.place().loss() != null || (arrivals.isFilling() && arrivals.holdsAnyBefore(ends))) {
                 isPressed = true;
-            } else if (fetcher.isFilling() && readings.pending().isEmpty()) {
+            } else if (arrivals.isFilling() && readings.pending().isEmpty()) {
                 readings.hurry();
             } else if (stream.stuckNanos(cut) > STUCK_NANOS) {
                 throw Stall.waiting("the brokers send no records of topic " + stream.topic.name());
@@ -75,9 +81,9 @@ final class Batches {
 
     Observation.Batch make() throws Stall {
         List<Change> changes = new ArrayList<>();
-        // A consumer follows a name to the next topic that has it, and doesn't say so.
+        // An older broker is asked for a topic by its name, which may have passed to another.
         List<String> ids = streams.all().stream()
-                .filter(stream -> !stream.fetcher().isEmpty())
+                .filter(stream -> !stream.arrivals.isEmpty())
                 .map(stream -> stream.topic.id())
                 .toList();
         Brokers.Pending<?> sameTopics = ids.isEmpty() ? null : brokers.sizes(ids);
@@ -86,27 +92,22 @@ final class Batches {
             sameTopics.await();
         }
         changes.add(numbering.take(streams.places().toCursor()));
-        changes.add(backlog());
+        changes.add(streams.backlog(readings.latest()));
         return new Observation.Batch(null, null, changes, ticket);
     }
 
-    /** The tables that are not yet whole. */
-    Change.Backlog backlog() {
-        Set<Long> ids = new HashSet<>();
-        long rows = 0;
-        long left = 0;
-        long lag = 0;
-        for (TableStream stream : streams.all()) {
-            long behind = stream.lagBehind(readings.latest());
-            lag += behind;
-            if (!stream.isWhole()) {
-                ids.addAll(List.of(stream.spec.table().id(), stream.errorsId));
-                rows += stream.place().serial();
-                left += behind;
+    private void noteLosses() throws Stall {
+        if (streams.all().stream().allMatch(stream -> stream.arrivals.losses().isEmpty())) {
+            return;
+        }
+        long since = Objects.requireNonNullElseGet(lostAtNanos, System::nanoTime);
+        lostAtNanos = since;
+        if (System.nanoTime() - since > DOUBT_NANOS
+                || streams.all().stream().noneMatch(stream -> stream.arrivals.isInDoubt())) {
+            for (TableStream stream : streams.all()) {
+                stream.noteLosses(brokers);
             }
         }
-        link.tallies.lagBy(lag);
-        return new Change.Backlog(ids, rows, (int) (100 * rows / (rows + left + 1)));
     }
 
     private Cut next() {
@@ -134,7 +135,8 @@ final class Batches {
                         ? link.host.log().widestRow(stream.spec.table().id()) + 1L
                         : 1;
                 long before = stream.place().serial();
-                long took = stream.take(cut, room, Math.ceilDiv(changeBytes, oldRow), edits);
+                long took = stream.take(
+                        cut.endsOf(stream.topic.name()), room, Math.ceilDiv(changeBytes, oldRow), brokers, edits);
                 if (took < 0) {
                     truncate(stream, changes);
                     return;

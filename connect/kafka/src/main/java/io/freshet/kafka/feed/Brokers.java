@@ -4,14 +4,16 @@ import io.freshet.connect.api.Confidential;
 import io.freshet.connect.api.Stall;
 import io.freshet.kafka.access.SourceAccess;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import javax.security.auth.login.LoginException;
@@ -24,6 +26,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -45,11 +48,24 @@ public final class Brokers implements AutoCloseable {
     /** A request is sent again after this, perhaps to another broker. */
     static final Duration REQUEST_PATIENCE = Duration.ofSeconds(3);
 
-    /** A topic, with the first offset of each partition and the first that is not yet stable. */
-    public record Topic(String name, String id, List<Long> firsts, List<Long> ends, Cleaning cleaning) {}
-
-    /** Whether a topic is compacted, and for how long it then keeps a delete. */
-    public record Cleaning(boolean compacts, long tombstoneMillis) {}
+    /**
+     * A topic, with the first offset of each partition, the first that is not yet stable, and its leader's epoch.
+     *
+     * @param holders the brokers that have its replicas
+     */
+    public record Topic(
+            String name,
+            String id,
+            List<Long> firsts,
+            List<Long> ends,
+            List<Integer> epochs,
+            Set<Node> holders,
+            Cleaning cleaning) {
+        /** Stands for one that is not to be read. */
+        static Topic absent(String name, String id) {
+            return new Topic(name, id, List.of(), List.of(), List.of(), Set.of(), new Cleaning(false, 0));
+        }
+    }
 
     /** An answer that is on its way. */
     interface Pending<T> {
@@ -100,10 +116,21 @@ public final class Brokers implements AutoCloseable {
             throw stallFor(e);
         }
         Map<String, Integer> size = Map.of(name, described.partitions().size());
-        Pending<Map<String, long[]>> firsts = offsets(size, OffsetSpec.earliest(), IsolationLevel.READ_UNCOMMITTED);
-        Pending<Map<String, long[]>> ends = stableEnds(size);
+        Pending<Map<TopicPartition, ListOffsetsResultInfo>> firsts =
+                list(size, OffsetSpec.earliest(), IsolationLevel.READ_UNCOMMITTED);
+        Pending<Map<TopicPartition, ListOffsetsResultInfo>> ends =
+                list(size, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
         return Optional.of(new Topic(
-                name, described.topicId().toString(), listOf(firsts, name), listOf(ends, name), cleaningOf(name)));
+                name,
+                described.topicId().toString(),
+                inOrder(firsts.await(), ListOffsetsResultInfo::offset),
+                inOrder(ends.await(), ListOffsetsResultInfo::offset),
+                inOrder(ends.await(), end -> end.leaderEpoch().orElse(-1)),
+                described.partitions().stream()
+                        .flatMap(partition -> partition.replicas().stream())
+                        .filter(node -> !node.isEmpty())
+                        .collect(Collectors.toSet()),
+                cleaningOf(name)));
     }
 
     Cleaning cleaningOf(String topic) throws Stall {
@@ -130,13 +157,32 @@ public final class Brokers implements AutoCloseable {
                         TopicDescription::name, topic -> topic.partitions().size()));
     }
 
-    /** By topic and partition, where the first open transaction begins, or else the end of what is replicated. */
-    Pending<Map<String, long[]>> stableEnds(Map<String, Integer> sizes) {
-        return offsets(sizes, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
+    /** By topic and partition, the end of what is replicated. */
+    Pending<Map<String, long[]>> replicatedEnds(Map<String, Integer> sizes) {
+        Pending<Map<TopicPartition, ListOffsetsResultInfo>> listed =
+                list(sizes, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
+        return () -> {
+            Map<String, long[]> offsets = new HashMap<>();
+            listed.await()
+                    .forEach((partition, info) ->
+                            offsets.computeIfAbsent(partition.topic(), topic -> new long[sizes.getOrDefault(topic, 0)])[
+                                            partition.partition()] =
+                                    info.offset());
+            return offsets;
+        };
     }
 
-    Pending<Map<String, long[]>> replicatedEnds(Map<String, Integer> sizes) {
-        return offsets(sizes, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
+    /** The offset of a partition's first record with a later timestamp, or the greatest number if there is none. */
+    long firstAfter(String topic, int number, long millis) throws Stall {
+        TopicPartition partition = new TopicPartition(topic, number);
+        OffsetSpec later = OffsetSpec.forTimestamp(Math.clamp(millis, -1, Long.MAX_VALUE - 1) + 1);
+        long offset = await(admin.listOffsets(Map.of(partition, later)).partitionResult(partition))
+                .offset();
+        return offset < 0 ? Long.MAX_VALUE : offset;
+    }
+
+    static Stall topicGone() {
+        return Stall.waiting("a topic has gone");
     }
 
     @Override
@@ -149,7 +195,7 @@ public final class Brokers implements AutoCloseable {
         Throwable cause = failure.getCause();
         String said = Confidential.mark(Objects.requireNonNullElse(failure.getMessage(), failure.toString()));
         return switch (failure) {
-            case UnknownTopicIdException _, UnknownTopicOrPartitionException _ -> Stall.waiting("a topic has gone");
+            case UnknownTopicIdException _, UnknownTopicOrPartitionException _ -> topicGone();
             case TimeoutException _ ->
                 Stall.waiting("the brokers don't answer, or a partition has no leader"
                         + access.brokers().adviceOnSilence());
@@ -169,27 +215,21 @@ public final class Brokers implements AutoCloseable {
         };
     }
 
-    private Pending<Map<String, long[]>> offsets(
+    private Pending<Map<TopicPartition, ListOffsetsResultInfo>> list(
             Map<String, Integer> sizes, OffsetSpec wanted, IsolationLevel isolation) {
         Map<TopicPartition, OffsetSpec> request = new HashMap<>();
         sizes.forEach((topic, size) -> IntStream.range(0, size)
                 .forEach(partition -> request.put(new TopicPartition(topic, partition), wanted)));
         KafkaFuture<Map<TopicPartition, ListOffsetsResultInfo>> listed =
                 admin.listOffsets(request, new ListOffsetsOptions(isolation)).all();
-        return () -> {
-            Map<String, long[]> offsets = new HashMap<>();
-            await(listed)
-                    .forEach((partition, info) ->
-                            offsets.computeIfAbsent(partition.topic(), topic -> new long[sizes.getOrDefault(topic, 0)])[
-                                            partition.partition()] =
-                                    info.offset());
-            return offsets;
-        };
+        return () -> await(listed);
     }
 
-    private static List<Long> listOf(Pending<Map<String, long[]>> offsets, String topic) throws Stall {
-        return Arrays.stream(offsets.await().getOrDefault(topic, new long[0]))
-                .boxed()
+    private static <T> List<T> inOrder(
+            Map<TopicPartition, ListOffsetsResultInfo> listed, Function<ListOffsetsResultInfo, T> wanted) {
+        return listed.entrySet().stream()
+                .sorted(Comparator.comparingInt(each -> each.getKey().partition()))
+                .map(each -> wanted.apply(each.getValue()))
                 .toList();
     }
 

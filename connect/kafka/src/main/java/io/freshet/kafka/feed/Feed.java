@@ -147,8 +147,7 @@ final class Feed implements Connection {
         return all != null
                 && made != null
                 && (made.shownHead() < link.host.log().head()
-                        || all.all().stream()
-                                .anyMatch(stream -> !stream.fetcher().isEmpty()));
+                        || all.all().stream().anyMatch(stream -> !stream.arrivals.isEmpty()));
     }
 
     private void run() {
@@ -196,11 +195,9 @@ final class Feed implements Connection {
     private Observation.Batch nextBatch(Brokers brokers, Origin origin) throws Stall, InterruptedException {
         Streams all = streams == null ? new Streams(link, brokers, logged, changed::release) : streams;
         streams = all;
-        for (TableStream stream : all.all()) {
-            Place.Loss loss = stream.place().loss();
-            if (loss != null) {
-                throw Continuity.stop(stream.spec, loss.reason());
-            }
+        Stall stop = all.stop();
+        if (stop != null) {
+            throw stop;
         }
         if (all.areBehind(origin)) {
             return takeUp(brokers, all, origin);
@@ -225,13 +222,21 @@ final class Feed implements Connection {
         if (described != null || notes.length() > 0) {
             numbering.commit(0, notes);
         }
-        Readings reader = readings == null ? new Readings(brokers, all.topics(), changed::release) : readings;
-        reader.follow(all.topics());
-        Batches made = batches == null ? new Batches(link, brokers, all, reader, numbering) : batches;
-        batches = made;
-        readings = reader;
+        Stall stop = all.stop();
+        if (stop == null) {
+            Readings reader = readings == null ? new Readings(brokers, all.topics(), changed::release) : readings;
+            reader.follow(all.topics());
+            batches = batches == null ? new Batches(link, brokers, all, reader, numbering) : batches;
+            readings = reader;
+        } else if (described == null
+                && notes.length() == 0
+                && batches == null
+                && all.places().stopsAs(logged)) {
+            throw stop;
+        }
+        // A stop comes after this batch, which logs its loss.
         return new Observation.Batch(
-                null, described, List.of(numbering.take(all.places().toCursor()), made.backlog()), 0);
+                null, described, List.of(numbering.take(all.places().toCursor()), all.backlog(Cut.NONE)), 0);
     }
 
     private Origin originOf(TopicTables tables, long resyncs) {

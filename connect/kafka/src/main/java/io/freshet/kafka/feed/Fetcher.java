@@ -1,279 +1,287 @@
 package io.freshet.kafka.feed;
 
+import io.freshet.connect.api.Stall;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.stream.IntStream;
-import org.apache.kafka.clients.consumer.CloseOptions;
-import org.apache.kafka.clients.consumer.ConsumerConfig;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Keeps one table's next committed records at hand, on a thread of its own. They leave only as far as a {@link Cut} allows, so a
- * partition that is ahead of the others waits here.
- */
+/** Fills one table's {@link Arrivals}, on a thread of its own. It takes records only by the connection and epoch of a {@link Proof}. */
 final class Fetcher implements AutoCloseable {
-    /** About what the client's objects take for each record. */
-    private static final int RECORD_BYTES = 200;
-
     private static final int LEAST_FETCH_BYTES = 64 << 10;
     private static final int MOST_FETCH_BYTES = 2 << 20;
 
     /** A fetch that waits at the end of some partitions holds up those that are resumed meanwhile. */
     private static final int FETCH_WAIT_MILLIS = 50;
 
-    private static final Duration POLL = Duration.ofMillis(100);
-    private static final Duration POLL_WHEN_FULL = Duration.ofMillis(2);
+    private static final int POLL_MILLIS = 20;
+    private static final int POLL_WHEN_FULL_MILLIS = 2;
+    private static final long RETRY_NANOS = Duration.ofMillis(20).toNanos();
 
-    /**
-     * Records of one partition that came together.
-     *
-     * @param after where the partition goes on. It may be beyond the last record, behind markers and aborted ones.
-     */
-    record Run(int partition, List<ConsumerRecord<byte[], byte[]>> records, int bytesEach, Place.Offset after) {
-        long bytes() {
-            return (long) bytesEach * records.size();
+    /** Each brings a batch. */
+    private static final int PROOFS_AT_ONCE = 16;
+
+    private final class Partition {
+        final TopicIdPartition name;
+        Mark at;
+        Proof.Verdict verdict = new Proof.Unknown();
+        long proveAtNanos = System.nanoTime();
+        boolean isAsked;
+
+        @Nullable
+        Unpacker unpacker;
+
+        Partition(int number) {
+            this.name = new TopicIdPartition(Uuid.fromString(topic.id()), number, topic.name());
+            this.at = start.of(number).mark();
         }
 
-        /** Its first records, or all that it stands for if those are all before the limit. */
-        Run upTo(long limit, long mostRecords) {
-            int count = (int) Math.min(records.size(), mostRecords);
-            if (count == records.size() && after.next() <= limit) {
-                return this;
-            }
-            while (count > 0 && records.get(count - 1).offset() >= limit) {
-                count--;
-            }
-            ConsumerRecord<byte[], byte[]> last = count == 0 ? null : records.get(count - 1);
-            return new Run(
-                    partition,
-                    records.subList(0, count),
-                    bytesEach,
-                    last == null
-                            ? Place.Offset.START
-                            : new Place.Offset(
-                                    last.offset() + 1, last.leaderEpoch().orElse(-1), 0));
+        void judge(Proof.Verdict latest) {
+            verdict = latest;
+            proveAtNanos = System.nanoTime() + RETRY_NANOS;
+            arrivals.judge(name.partition(), latest);
+        }
+
+        boolean isIdle() {
+            return !isAsked && unpacker == null;
         }
     }
 
-    private final String topic;
+    private record Fetch(Wire.Call call, List<Partition> partitions, long askedNanos) {}
+
+    final Arrivals arrivals;
+
+    private final Brokers brokers;
+    private final Brokers.Topic topic;
     private final Place start;
     private final long mostBytes;
     private final Runnable onChange;
-    private final KafkaConsumer<byte[], byte[]> consumer;
-
-    // This object's lock guards these.
-    private final List<ArrayDeque<Run>> queues = new ArrayList<>();
-    private long[] fetched = {};
-    private long[] wanted = {};
-    private long bytes;
+    private final List<Partition> partitions = new ArrayList<>();
+    private final Map<Node, Fetch> fetches = new HashMap<>();
+    private final BufferSupplier buffers = BufferSupplier.create();
+    private @Nullable Thread thread;
     private int turn;
-    private volatile @Nullable RuntimeException failure;
-    private volatile boolean closed;
+    private volatile List<Leader> leaders = List.of();
+    private volatile @Nullable Long firstAskedNanos;
+    private volatile @Nullable Stall failure;
 
     /** @param onChange runs on its thread, whenever it has more or has failed */
-    Fetcher(Brokers brokers, String topic, Place start, long mostBytes, Runnable onChange) {
-        Map<String, Object> settings = brokers.settings();
-        settings.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, IsolationLevel.READ_COMMITTED.toString());
-        settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
-        settings.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
-        settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, FETCH_WAIT_MILLIS);
-        settings.put(
-                ConsumerConfig.FETCH_MAX_BYTES_CONFIG,
-                Math.clamp(mostBytes / 8, LEAST_FETCH_BYTES, 4 * MOST_FETCH_BYTES));
-        settings.put(
-                ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG,
-                Math.clamp(mostBytes / 4 / start.partitions().size(), LEAST_FETCH_BYTES, MOST_FETCH_BYTES));
-        // A fetch may be compressed a hundredfold, and is unpacked only as it is polled.
-        settings.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, Math.clamp(mostBytes >> 13, 256, 8192));
-        settings.put(ConsumerConfig.RECEIVE_BUFFER_CONFIG, -1);
+    Fetcher(Brokers brokers, Brokers.Topic topic, Place start, long mostBytes, Runnable onChange) {
+        this.brokers = brokers;
         this.topic = topic;
         this.start = start;
         this.mostBytes = mostBytes;
         this.onChange = onChange;
-        this.consumer = new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
-        growTo(start.partitions().size());
-        Thread.ofPlatform().daemon().name("kafka-fetch-" + topic).start(this::run);
+        this.arrivals = new Arrivals(topic.name(), start, mostBytes);
     }
 
-    /** Says how far the next cut is, which may have more partitions. */
-    synchronized void want(long[] ends) {
-        growTo(ends.length);
-        wanted = ends;
-    }
-
-    /** Whether all up to these offsets has come. */
-    synchronized boolean hasFetched(long[] ends) {
-        return IntStream.range(0, ends.length)
-                .allMatch(partition -> ends[partition] <= (partition < fetched.length ? fetched[partition] : 0));
-    }
-
-    /** Whether anything before these offsets has come, and has yet to be taken. */
-    synchronized boolean holdsAnyBefore(long[] ends) {
-        for (int partition = 0; partition < Math.min(ends.length, queues.size()); partition++) {
-            Run first = queues.get(partition).peek();
-            if (first != null
-                    && (first.records.isEmpty()
-                            ? first.after.next() <= ends[partition]
-                            : first.records.getFirst().offset() < ends[partition])) {
-                return true;
-            }
+    /** Gives it the leaders of the latest cut. It starts with the first. */
+    void follow(List<Leader> latest) {
+        leaders = latest;
+        if (thread == null && !latest.isEmpty()) {
+            thread = Thread.ofPlatform()
+                    .daemon()
+                    .name("kafka-fetch-" + topic.name())
+                    .start(this::run);
         }
-        return false;
     }
 
-    synchronized boolean isEmpty() {
-        return queues.stream().allMatch(ArrayDeque::isEmpty);
-    }
-
-    /** Whether it would soon have to stop fetching. */
-    synchronized boolean isFilling() {
-        return bytes >= mostBytes / 4;
-    }
-
-    /** Why it fetches no more, or null. */
+    /** When it first asked for records, or null if it has yet to. */
     @Nullable
-    RuntimeException failure() {
-        return failure;
+    Long firstAskedNanos() {
+        return firstAskedNanos;
     }
 
-    /** Some of what it has before these offsets. It stays here until it is {@linkplain #remove removed}. */
-    synchronized List<Run> peek(long[] ends, long roomBytes, long roomRecords) {
-        List<Run> found = new ArrayList<>();
-        long bytesLeft = roomBytes;
-        long recordsLeft = roomRecords;
-        int count = Math.min(ends.length, queues.size());
-        for (int i = 0; i < count && bytesLeft > 0 && recordsLeft > 0; i++) {
-            int partition = Math.floorMod(turn + i, count);
-            for (Run run : queues.get(partition)) {
-                Run part = run.upTo(ends[partition], Math.min(recordsLeft, Math.ceilDiv(bytesLeft, run.bytesEach)));
-                if (part.after.next() > 0) {
-                    found.add(part);
-                }
-                bytesLeft -= part.bytes();
-                recordsLeft -= part.records.size();
-                if (part.after.next() < run.after.next() || bytesLeft <= 0 || recordsLeft <= 0) {
-                    break;
-                }
-            }
-        }
-        return found;
-    }
-
-    synchronized void remove(List<Run> taken) {
-        for (Run part : taken) {
-            Run run = queues.get(part.partition).remove();
-            if (part.after.next() < run.after.next()) {
-                queues.get(part.partition)
-                        .addFirst(new Run(
-                                run.partition,
-                                run.records.subList(part.records.size(), run.records.size()),
-                                run.bytesEach,
-                                run.after));
-            }
-            bytes -= part.bytes();
-            turn = part.partition + 1;
+    /** Throws why it fetches no more. */
+    void check() throws Stall {
+        Stall stall = failure;
+        if (stall != null) {
+            throw stall;
         }
     }
 
     @Override
     public void close() {
-        closed = true;
-        consumer.wakeup();
-    }
-
-    private synchronized void growTo(int partitions) {
-        int known = fetched.length;
-        fetched = partitions > known ? Arrays.copyOf(fetched, partitions) : fetched;
-        for (int partition = known; partition < partitions; partition++) {
-            queues.add(new ArrayDeque<>());
-            fetched[partition] = start.of(partition).next();
+        if (thread != null) {
+            thread.interrupt();
         }
     }
 
     private void run() {
-        try {
-            List<TopicPartition> assigned = new ArrayList<>();
-            while (!closed) {
-                assign(assigned);
-                List<TopicPartition> resting = resting(assigned);
-                consumer.resume(consumer.paused());
-                consumer.pause(resting);
-                add(consumer.poll(resting.isEmpty() ? POLL : POLL_WHEN_FULL));
+        try (Wire wire = new Wire(brokers)) {
+            while (true) {
+                List<Leader> latest = leaders;
+                prove(wire, latest);
+                receive();
+                boolean hasUnpacked = unpack();
+                boolean isFull = !ask(wire);
+                wire.poll(hasUnpacked ? 0 : isFull ? POLL_WHEN_FULL_MILLIS : POLL_MILLIS);
             }
-        } catch (RuntimeException e) {
-            failure = e;
+        } catch (Stall | RuntimeException e) {
+            failure = e instanceof Stall stall ? stall : brokers.stallFor(e);
             onChange.run();
         } finally {
-            consumer.close(CloseOptions.timeout(Duration.ZERO));
+            partitions.forEach(Fetcher::dropUnpacker);
+            buffers.close();
         }
     }
 
-    private void assign(List<TopicPartition> assigned) {
-        int known = assigned.size();
-        synchronized (this) {
-            IntStream.range(known, fetched.length)
-                    .forEach(partition -> assigned.add(new TopicPartition(topic, partition)));
-        }
-        if (assigned.size() > known) {
-            consumer.assign(assigned);
-        }
-        for (TopicPartition partition : assigned.subList(known, assigned.size())) {
-            Place.Offset offset = start.of(partition.partition());
-            consumer.seek(
-                    partition,
-                    new OffsetAndMetadata(
-                            offset.next(), Optional.of(offset.epoch()).filter(epoch -> epoch >= 0), ""));
-        }
-    }
-
-    /** When it is full, only the partitions go on without which nothing could be taken. */
-    private synchronized List<TopicPartition> resting(List<TopicPartition> assigned) {
-        return bytes < mostBytes
-                ? List.of()
-                : assigned.stream()
-                        .filter(partition -> !isAwaited(partition.partition()))
-                        .toList();
-    }
-
-    private boolean isAwaited(int partition) {
-        return queues.get(partition).isEmpty() && partition < wanted.length && fetched[partition] < wanted[partition];
-    }
-
-    private void add(ConsumerRecords<byte[], byte[]> polled) {
-        polled.nextOffsets().forEach((partition, next) -> {
-            List<ConsumerRecord<byte[], byte[]>> records = polled.records(partition);
-            long size = 0;
-            for (ConsumerRecord<byte[], byte[]> record : records) {
-                size += Math.max(0, record.serializedKeySize()) + Math.max(0, record.serializedValueSize());
+    private void prove(Wire wire, List<Leader> latest) {
+        Map<Partition, Proof> proofs = new LinkedHashMap<>();
+        for (int number = 0; number < latest.size(); number++) {
+            if (number == partitions.size()) {
+                partitions.add(new Partition(number));
             }
-            add(new Run(
-                    partition.partition(),
-                    records,
-                    RECORD_BYTES + (int) (size / Math.max(1, records.size())),
-                    new Place.Offset(next.offset(), next.leaderEpoch().orElse(-1), 0)));
+            Partition partition = partitions.get(number);
+            if (partition.verdict instanceof Proof.Proved proved
+                    && !proved.leader().equals(latest.get(number))) {
+                partition.judge(new Proof.Unknown());
+            }
+            if (partition.verdict instanceof Proof.Unknown
+                    && !partition.isAsked
+                    && proofs.size() < PROOFS_AT_ONCE
+                    && System.nanoTime() - partition.proveAtNanos >= 0) {
+                dropUnpacker(partition);
+                proofs.put(partition, new Proof(wire, partition.name, partition.at, latest.get(number)));
+            }
+        }
+        proofs.forEach((partition, proof) -> {
+            wire.await(proof.calls());
+            Proof.Verdict verdict = proof.verdict();
+            if (verdict instanceof Proof.Proved proved && !proved.at().equals(partition.at)) {
+                add(partition, new Run(partition.name.partition(), List.of(), 1, proved.at(), null));
+            }
+            partition.judge(verdict);
+            onChange.run();
         });
-        if (!polled.nextOffsets().isEmpty()) {
+    }
+
+    /** Gives false if some partition has to wait for room. */
+    private boolean ask(Wire wire) {
+        Map<Node, List<Partition>> wanting = new HashMap<>();
+        boolean hasRoom = true;
+        for (Partition partition : partitions) {
+            if (!arrivals.hasRoomFor(partition.name.partition())) {
+                hasRoom = false;
+            } else if (partition.isIdle()
+                    && partition.verdict instanceof Proof.Proved proved
+                    && !fetches.containsKey(proved.leader().node())) {
+                wanting.computeIfAbsent(proved.leader().node(), _ -> new ArrayList<>())
+                        .add(partition);
+            }
+        }
+        long now = System.nanoTime();
+        wanting.forEach((node, asking) -> {
+            // A broker fills its answer in this order.
+            Collections.rotate(asking, turn++);
+            fetches.put(node, new Fetch(wire.send(node, requestFor(asking)), asking, now));
+            asking.forEach(partition -> partition.isAsked = true);
+            firstAskedNanos = firstAskedNanos == null ? Long.valueOf(now) : firstAskedNanos;
+        });
+        return hasRoom;
+    }
+
+    private FetchRequest.Builder requestFor(List<Partition> asking) {
+        int bytesEach = Math.clamp(mostBytes / 4 / partitions.size(), LEAST_FETCH_BYTES, MOST_FETCH_BYTES);
+        Map<TopicPartition, FetchRequest.PartitionData> wanted = new LinkedHashMap<>();
+        for (Partition partition : asking) {
+            wanted.put(
+                    partition.name.topicPartition(),
+                    new FetchRequest.PartitionData(
+                            partition.name.topicId(),
+                            partition.at.next(),
+                            FetchRequest.INVALID_LOG_START_OFFSET,
+                            bytesEach,
+                            ((Proof.Proved) partition.verdict).leader().fence()));
+        }
+        return FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(), FETCH_WAIT_MILLIS, 1, wanted)
+                .isolationLevel(IsolationLevel.READ_COMMITTED)
+                .setMaxBytes(Math.clamp(mostBytes / 8, LEAST_FETCH_BYTES, 4 * MOST_FETCH_BYTES));
+    }
+
+    private void receive() throws Stall {
+        for (Fetch fetch : List.copyOf(fetches.values())) {
+            if (!fetch.call.isOver()) {
+                continue;
+            }
+            fetches.remove(fetch.call.node);
+            fetch.partitions.forEach(partition -> partition.isAsked = false);
+            List<PartitionData> answers = Proof.partitionsIn(fetch.call);
+            for (PartitionData answer : answers) {
+                receive(fetch, partitions.get(answer.partitionIndex()), answer);
+            }
+            // A broker answers for no partition while a quota holds the client back.
+            if (!(fetch.call.answer() instanceof FetchResponse whole && whole.error() == Errors.NONE)) {
+                fetch.partitions.forEach(Fetcher::doubt);
+            }
+        }
+    }
+
+    private void receive(Fetch fetch, Partition partition, PartitionData answer) throws Stall {
+        if (!(partition.verdict instanceof Proof.Proved proved
+                && proved.leader().node().equals(fetch.call.node)
+                && proved.connection() == fetch.call.connection())) {
+            doubt(partition);
+        } else if (answer.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
+            throw Stall.waiting("topic " + topic.name() + " lacks an offset that was asked for");
+        } else if (!Wire.isFine(answer.errorCode())) {
+            doubt(partition);
+        } else if (FetchResponse.recordsSize(answer) > 0) {
+            partition.unpacker =
+                    new Unpacker(partition.name.topicPartition(), partition.at, answer, fetch.askedNanos, buffers);
+        }
+    }
+
+    /** Gives whether it has. */
+    private boolean unpack() {
+        boolean hasAdded = false;
+        for (Partition partition : partitions) {
+            while (partition.unpacker != null && arrivals.hasRoomFor(partition.name.partition())) {
+                Run run = partition.unpacker.next();
+                if (run == null) {
+                    dropUnpacker(partition);
+                } else {
+                    add(partition, run);
+                    hasAdded = true;
+                }
+            }
+        }
+        if (hasAdded) {
             onChange.run();
         }
+        return hasAdded;
     }
 
-    private synchronized void add(Run run) {
-        if (run.after.next() > fetched[run.partition]) {
-            queues.get(run.partition).add(run);
-            fetched[run.partition] = run.after.next();
-            bytes += run.bytes();
+    private void add(Partition partition, Run run) {
+        partition.at = run.after();
+        arrivals.add(run);
+    }
+
+    private static void doubt(Partition partition) {
+        if (partition.verdict instanceof Proof.Proved) {
+            partition.judge(new Proof.Unknown());
+        }
+    }
+
+    private static void dropUnpacker(Partition partition) {
+        if (partition.unpacker != null) {
+            partition.unpacker.close();
+            partition.unpacker = null;
         }
     }
 }

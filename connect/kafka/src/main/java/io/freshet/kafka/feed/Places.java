@@ -2,6 +2,7 @@ package io.freshet.kafka.feed;
 
 import io.freshet.connect.api.Cursor;
 import io.freshet.core.codec.Codec;
+import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -26,6 +27,21 @@ public record Places(long resyncs, Map<Long, Place> tables, Map<Long, Long> copi
     public boolean hasPassed(long relation, int partition, long offset) {
         Place place = tables.get(copies.getOrDefault(relation, relation));
         return place != null && place.loss() == null && place.of(partition).next() > offset;
+    }
+
+    /** Whether it has the same losses, and has used up the same RESYNCs. */
+    boolean stopsAs(Places other) {
+        return resyncs == other.resyncs && losses().equals(other.losses());
+    }
+
+    private Map<Long, Place.Loss> losses() {
+        Map<Long, Place.Loss> losses = new HashMap<>();
+        tables.forEach((id, place) -> {
+            if (place.loss() != null) {
+                losses.put(id, place.loss());
+            }
+        });
+        return losses;
     }
 
     Cursor toCursor() {

@@ -91,7 +91,7 @@ final class Readings implements AutoCloseable {
     }
 
     private void run() {
-        try {
+        try (Leaders leaders = new Leaders(brokers)) {
             while (!closed) {
                 List<Probe> probes;
                 List<Brokers.Topic> wanted;
@@ -105,7 +105,7 @@ final class Readings implements AutoCloseable {
                     asking.clear();
                     isUrgent = false;
                 }
-                read(wanted, probes);
+                read(leaders, wanted, probes);
             }
         } catch (Stall | InterruptedException | RuntimeException e) {
             failure = e instanceof Stall stall ? stall : brokers.stallFor(e);
@@ -113,25 +113,17 @@ final class Readings implements AutoCloseable {
         }
     }
 
-    private void read(List<Brokers.Topic> wanted, List<Probe> probes) throws Stall {
-        long millis = System.currentTimeMillis();
+    private void read(Leaders leaders, List<Brokers.Topic> wanted, List<Probe> probes) throws Stall {
         long nanos = System.nanoTime();
-        Map<String, Integer> sizes = new HashMap<>();
-        wanted.forEach(topic -> sizes.put(topic.name(), Math.max(topic.ends().size(), earlier(topic).length)));
-        Map<String, long[]> ends = Map.of();
-        if (!wanted.isEmpty()) {
-            Brokers.Pending<Map<String, Integer>> described =
-                    brokers.sizes(wanted.stream().map(Brokers.Topic::id).toList());
-            Brokers.Pending<Map<String, long[]>> listed = brokers.stableEnds(sizes);
-            Map<String, Integer> known = Map.copyOf(sizes);
-            described.await().forEach((topic, size) -> sizes.merge(topic, size, Math::max));
-            ends = (sizes.equals(known) ? listed : brokers.stableEnds(sizes)).await();
-        }
-        Cut cut = new Cut(ends, millis, nanos, probes);
+        Leaders.Ends ends = leaders.read(wanted);
+        Cut cut = new Cut(ends.offsets(), ends.leaders(), nanos, probes);
         for (Brokers.Topic topic : wanted) {
-            // A broker that no longer leads may give an older end.
             long[] before = earlier(topic);
             long[] now = cut.endsOf(topic.name());
+            if (now.length < before.length) {
+                throw Stall.movingOn("topic " + topic.name() + " has fewer partitions than it had");
+            }
+            // The stream may be past the earlier cut. If a log has really shrunk, its fetcher finds that.
             IntStream.range(0, before.length)
                     .forEach(partition -> now[partition] = Math.max(now[partition], before[partition]));
         }
@@ -142,7 +134,7 @@ final class Readings implements AutoCloseable {
         probes.forEach(probe -> probe.onTaken(true));
         if (nanos - surveyedAtNanos >= SURVEY_NANOS && !wanted.isEmpty()) {
             surveyedAtNanos = nanos;
-            survey(cut, sizes, wanted.get(surveys++ % wanted.size()));
+            survey(cut, wanted.get(surveys++ % wanted.size()));
         }
     }
 
@@ -152,7 +144,9 @@ final class Readings implements AutoCloseable {
                 : new long[0];
     }
 
-    private void survey(Cut cut, Map<String, Integer> sizes, Brokers.Topic topic) throws Stall {
+    private void survey(Cut cut, Brokers.Topic topic) throws Stall {
+        Map<String, Integer> sizes = new HashMap<>();
+        cut.ends().forEach((name, ends) -> sizes.put(name, ends.length));
         Brokers.Pending<Map<String, long[]>> replicated = brokers.replicatedEnds(sizes);
         if (!brokers.cleaningOf(topic.name()).equals(topic.cleaning())) {
             throw Stall.movingOn("topic " + topic.name() + " is cleaned in another way");

@@ -1,6 +1,7 @@
 package io.freshet.kafka.feed;
 
 import io.freshet.catalog.Catalog;
+import io.freshet.connect.api.Change;
 import io.freshet.connect.api.Origin;
 import io.freshet.connect.api.Stall;
 import io.freshet.core.row.RowBuilder;
@@ -10,9 +11,11 @@ import io.freshet.kafka.decode.TableSpec;
 import io.freshet.plan.TableDef;
 import java.security.SecureRandom;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -54,11 +57,49 @@ final class Streams implements AutoCloseable {
     Places places() {
         Places places = new Places(resyncs, new TreeMap<>(), new TreeMap<>());
         for (TableStream stream : streams) {
-            places.tables().put(stream.spec.table().id(), stream.place());
+            places.tables().put(stream.spec.table().id(), stream.place().storable());
             places.copies()
                     .put(stream.spec.table().relation(), stream.spec.table().id());
         }
         return places;
+    }
+
+    /** The tables that are not yet whole. */
+    Change.Backlog backlog(Cut latest) {
+        Set<Long> ids = new HashSet<>();
+        long rows = 0;
+        long left = 0;
+        long lag = 0;
+        for (TableStream stream : streams) {
+            long behind = stream.lagBehind(latest);
+            lag += behind;
+            if (!stream.isWhole()) {
+                ids.addAll(List.of(stream.spec.table().id(), stream.errorsId));
+                rows += stream.place().serial();
+                left += behind;
+            }
+        }
+        link.tallies.lagBy(lag);
+        return new Change.Backlog(ids, rows, (int) (100 * rows / (rows + left + 1)));
+    }
+
+    /** Why some table can't go on, or null. */
+    @Nullable
+    Stall stop() {
+        for (TableStream stream : streams) {
+            String name = stream.topic.name();
+            String table = stream.spec.table().qualifiedName();
+            Place.Loss loss = stream.place().loss();
+            if (stream.topic.firsts().isEmpty()) {
+                return Stall.stopped("topic " + name + " does not exist. Make it again, or drop table " + table);
+            } else if (stream.topic.cleaning().compacts() && !stream.spec.isKeyed()) {
+                return Stall.stopped("topic " + name + " is now compacted, so append table " + table
+                        + " could miss records. Change its cleanup.policy, or drop the table");
+            } else if (loss != null) {
+                return Continuity.stop(stream.spec, loss.reason());
+            }
+        }
+        return null;
     }
 
     /** Whether {@link #follow} has anything to do. */
@@ -117,43 +158,26 @@ final class Streams implements AutoCloseable {
 
     private TopicTables open(TableDef table, TopicTables known, RowBuilder notes) throws Stall {
         TableSpec spec = TableSpec.of(table);
-        String name = spec.topic();
-        Brokers.Topic topic = brokers.topic(name)
-                .orElseThrow(() -> Stall.stopped(
-                        "topic " + name + " does not exist. Make it again, or drop table " + table.qualifiedName()));
-        if (topic.cleaning().compacts() && !spec.isKeyed()) {
-            throw Stall.stopped("topic " + spec.topic() + " is now compacted, so append table " + table.qualifiedName()
-                    + " could miss records. Change its cleanup.policy, or drop the table");
-        }
-        Continuity found = Continuity.of(
-                Objects.requireNonNullElseGet(logged.remove(table.id()), () -> Place.atStartOf(table)), topic);
-        if (!found.gaps().isEmpty() && resyncs == link.source.resyncs()) {
-            throw Continuity.stop(spec, found.gaps().getFirst().reason());
-        }
+        Place last = Objects.requireNonNullElseGet(logged.remove(table.id()), () -> Place.atStartOf(table));
+        Optional<Brokers.Topic> described = brokers.topic(spec.topic());
+        Continuity found = Continuity.of(spec, last, described.orElse(null), resyncs != link.source.resyncs());
+        Brokers.Topic topic = described.orElse(Brokers.Topic.absent(spec.topic(), last.topicId()));
         TopicTables tables = known;
         Place place = found.place();
-        if (spec.isKeyed() && !found.gaps().isEmpty()) {
+        if (spec.isKeyed() && !found.accepted().isEmpty()) {
             tables = known.copyingAgain(table, random);
             spec = TableSpec.of(tables.find(table.relation()).orElseThrow());
-            place = Place.in(topic, false).truncatedAt(place.truncatedAtMillis());
         }
         long errorsId = tables.errorsOf(table).id();
-        for (Continuity.Gap gap : found.gaps()) {
+        for (Continuity.Gap gap : found.accepted()) {
             RecordDecoder.note(notes, errorsId, place.serial(), gap.partition(), gap.offset(), gap.reason());
             place = place.numberedUpTo(place.serial() + 1);
         }
         Registry schemas = spec.needsRegistry() ? registryFor(table) : null;
         long bufferBytes = Math.clamp(
                 link.loop.mapMemoryBytes() / 4 / tables.readers().size(), LEAST_BUFFER_BYTES, MOST_BUFFER_BYTES);
-        streams.add(new TableStream(
-                spec,
-                errorsId,
-                topic,
-                place,
-                new Fetcher(brokers, topic.name(), place, bufferBytes, onChange),
-                link.loop.pool(),
-                schemas,
-                link.tallies));
+        Fetcher fetcher = new Fetcher(brokers, topic, place, bufferBytes, onChange);
+        streams.add(new TableStream(link, spec, errorsId, topic, place, fetcher, schemas));
         return tables;
     }
 

@@ -1,7 +1,5 @@
 package io.freshet.kafka.feed;
 
-import io.freshet.connect.api.Confidential;
-import io.freshet.connect.api.Edits;
 import io.freshet.connect.api.Stall;
 import io.freshet.core.Check;
 import io.freshet.core.row.RowBuilder;
@@ -9,69 +7,31 @@ import io.freshet.kafka.decode.RecordDecoder;
 import io.freshet.kafka.decode.Registry;
 import io.freshet.kafka.decode.TableSpec;
 import io.freshet.plan.Upstream;
-import io.freshet.runtime.Pool;
-import io.freshet.runtime.SideBySide;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.LogTruncationException;
-import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
-import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** One table's records on their way to the log. It belongs to its connection's thread. */
 final class TableStream implements AutoCloseable {
-    /** Enough for a thread to be worth waking. */
-    private static final int SLICE_RECORDS = 1024;
-
-    private static final int MOST_HELPERS = 8;
-
-    /** A small record can make a big row, as a bad one does in a table of many columns. */
-    private static final int MOST_EDIT_BYTES = 6 << 20;
-
     /** A new table joins the others once what it lacks has piled up for less than this. */
     private static final long NEAR_NANOS = Duration.ofSeconds(1).toNanos();
-
-    /** A record is compacted away only after its segment has ended and the cleaner has woken, which takes longer than this. */
-    private static final long LEAST_COMPACTION_NANOS = Duration.ofMillis(500).toNanos();
-
-    /** A delete goes only in a second pass of the cleaner. */
-    private static final long LEAST_TOMBSTONE_MILLIS = 1000;
-
-    /** Records that one thread decodes, and what it has made of them. */
-    private static final class Portion {
-        final List<List<ConsumerRecord<byte[], byte[]>>> lists = new ArrayList<>();
-        final long firstSerial;
-        RowBuilder edits = new RowBuilder();
-        int count;
-        int decoded;
-        int bad;
-        boolean isCutShort;
-
-        @Nullable
-        ConsumerRecord<byte[], byte[]> truncation;
-
-        Portion(long firstSerial) {
-            this.firstSerial = firstSerial;
-        }
-    }
 
     final TableSpec spec;
     final long errorsId;
     final Brokers.Topic topic;
+    final Fetcher fetcher;
+    final Arrivals arrivals;
 
-    private final Fetcher fetcher;
-    private final Pool pool;
-    private final @Nullable Registry registry;
+    private final Decoding decoding;
+    private final Holes holes;
     private final Tallies tallies;
-    private final long firstSerial;
+    private final boolean beganEmpty;
     private Place place;
 
     /** Null once the other tables wait for it. Until then, what it is to reach first, or {@link Cut#NONE} before the first reading. */
@@ -81,37 +41,32 @@ final class TableStream implements AutoCloseable {
     private long mostRecords = Integer.MAX_VALUE;
 
     private boolean isWhole;
-    private long compactedAtNanos = Long.MIN_VALUE;
     private long progressAtNanos = System.nanoTime();
 
     TableStream(
+            KafkaLink link,
             TableSpec spec,
             long errorsId,
             Brokers.Topic topic,
             Place place,
             Fetcher fetcher,
-            Pool pool,
-            @Nullable Registry registry,
-            Tallies tallies) {
+            @Nullable Registry registry) {
         this.spec = spec;
         this.errorsId = errorsId;
         this.topic = topic;
-        this.place = place;
         this.fetcher = fetcher;
-        this.pool = pool;
-        this.registry = registry;
-        this.tallies = tallies;
-        this.firstSerial = place.serial();
+        this.arrivals = fetcher.arrivals;
+        this.decoding = new Decoding(spec, errorsId, link.loop.pool(), registry);
+        this.holes = new Holes(spec, topic, link.host::tickMicros);
+        this.tallies = link.tallies;
+        this.place = place.loss() == null ? holes.takeUp(place) : place;
+        this.beganEmpty = this.place.levelAtMillis() == 0;
         this.isWhole = spec.table().copiedAt() != Upstream.COPYING;
         this.target = isWhole ? null : Cut.NONE;
     }
 
     Place place() {
         return place;
-    }
-
-    Fetcher fetcher() {
-        return fetcher;
     }
 
     /** Whether it has been level with a cut. */
@@ -124,10 +79,6 @@ final class TableStream implements AutoCloseable {
         return target == null;
     }
 
-    long taken() {
-        return place.serial() - firstSerial;
-    }
-
     /** About how many records it lacks. */
     long lagBehind(Cut cut) {
         long[] ends = cut.endsOf(topic.name());
@@ -138,19 +89,18 @@ final class TableStream implements AutoCloseable {
     }
 
     boolean isAt(Cut cut) {
-        long[] ends = cut.endsOf(topic.name());
-        return fetcher.hasFetched(ends) && !fetcher.holdsAnyBefore(ends);
+        return place.loss() == null && arrivals.hasFetched(cut) && !arrivals.holdsAnyBefore(cut.endsOf(topic.name()));
     }
 
     /** Whether compaction may have taken records that this cut would have, for ones beyond it. */
     boolean spoils(Cut cut) {
-        return compactedAtNanos != Long.MIN_VALUE && cut.nanos() - compactedAtNanos < 0;
+        return holes.spoil(cut);
     }
 
     /** For how long it has lacked records of this cut, and got none. */
     long stuckNanos(Cut cut) {
         long now = System.nanoTime();
-        progressAtNanos = fetcher.hasFetched(cut.endsOf(topic.name())) ? now : progressAtNanos;
+        progressAtNanos = arrivals.hasFetched(cut) ? now : progressAtNanos;
         return now - progressAtNanos;
     }
 
@@ -158,7 +108,7 @@ final class TableStream implements AutoCloseable {
     void onPassed(Cut cut) {
         if (target == null) {
             isWhole |= !spoils(cut);
-            place = place.levelAt(cut.millis());
+            place = holes.levelAt(place, cut.nanos());
         } else if (cut.endsOf(topic.name()).length > 0 && (target.ends().isEmpty() || isAt(target))) {
             boolean isNear = isAt(cut) || (!target.ends().isEmpty() && cut.nanos() - target.nanos() < NEAR_NANOS);
             target = isNear ? null : cut;
@@ -169,17 +119,24 @@ final class TableStream implements AutoCloseable {
      * Adds the edits of some records before a cut, and gives their size. It stops before a truncation, and returns -1 if that comes first:
      * the caller must then empty the table, and {@link #passTruncation}.
      */
-    long take(Cut cut, long roomBytes, long roomRecords, RowBuilder out) throws Stall {
-        long[] ends = cut.endsOf(topic.name());
-        List<Fetcher.Run> runs = fetcher.peek(ends, roomBytes, Math.min(roomRecords, mostRecords));
-        if (runs.isEmpty() || place.loss() != null || !checkGaps(runs, cut)) {
+    long take(long[] ends, long roomBytes, long roomRecords, Brokers brokers, RowBuilder out) throws Stall {
+        List<Run> runs = arrivals.peek(ends, roomBytes, Math.min(roomRecords, mostRecords));
+        if (runs.isEmpty() || place.loss() != null) {
             return 0;
         }
-        List<Portion> portions = decode(runs);
+        Long firstAsked = beganEmpty ? fetcher.firstAskedNanos() : null;
+        if (firstAsked != null && place.levelAtMillis() == 0) {
+            place = holes.levelAt(place, firstAsked);
+        }
+        place = place.with(holes.lossIn(runs, place, firstAsked, brokers));
+        if (place.loss() != null) {
+            return 0;
+        }
+        List<Decoding.Portion> portions = decoding.decode(runs, place);
         if (portions.stream().anyMatch(portion -> portion.isCutShort)) {
             mostRecords = Math.max(
                     1, portions.stream().mapToLong(portion -> portion.decoded).sum() / 2);
-            return take(cut, roomBytes, roomRecords, out);
+            return take(ends, roomBytes, roomRecords, brokers, out);
         }
         mostRecords = Math.min(Integer.MAX_VALUE, mostRecords + mostRecords / 8 + 1);
         ConsumerRecord<byte[], byte[]> truncation = portions.stream()
@@ -188,67 +145,63 @@ final class TableStream implements AutoCloseable {
                 .findFirst()
                 .orElse(null);
         if (truncation != null && ends.length > 1) {
-            lose(
+            place = place.with(new Place.Loss(
                     "its record at offset " + truncation.offset() + " of partition " + truncation.partition()
                             + " empties the table, and the other partitions have no order against it",
                     Map.of(truncation.partition(), truncation.offset()),
-                    truncation.timestamp());
+                    truncation.timestamp()));
             return 0;
         }
         if (truncation != null) {
-            Cut before = new Cut(
-                    Map.of(topic.name(), new long[] {truncation.offset()}), cut.millis(), cut.nanos(), List.of());
-            return fetcher.holdsAnyBefore(before.endsOf(topic.name())) ? take(before, roomBytes, roomRecords, out) : -1;
+            long[] before = {truncation.offset()};
+            return arrivals.holdsAnyBefore(before) ? take(before, roomBytes, roomRecords, brokers, out) : -1;
         }
         int had = out.length();
-        for (Portion portion : portions) {
+        for (Decoding.Portion portion : portions) {
             out.addEncoded(portion.edits.data(), 0, portion.edits.length());
             tallies.count(portion.count, portion.bad);
         }
         advance(runs);
-        return Math.max(
-                out.length() - had, runs.stream().mapToLong(Fetcher.Run::bytes).sum());
+        if (!spec.isKeyed()) {
+            noteHoles(runs, out);
+        }
+        return Math.max(out.length() - had, runs.stream().mapToLong(Run::bytes).sum());
     }
 
     void passTruncation() {
-        advance(fetcher.peek(new long[] {Long.MAX_VALUE}, Long.MAX_VALUE, 1));
+        advance(arrivals.peek(new long[] {Long.MAX_VALUE}, Long.MAX_VALUE, 1));
     }
 
-    /** Notes a log that no longer has what the table has read. Any other failure of the fetcher ends the connection. */
-    void check(Brokers brokers) throws Stall {
-        RuntimeException failure = fetcher.failure();
-        if (failure == null || place.loss() != null) {
+    /** Notes the logs that no longer have what the table has read. */
+    void noteLosses(Brokers brokers) throws Stall {
+        Map<Integer, Proof.Lost> losses = arrivals.losses();
+        if (losses.isEmpty() || place.loss() != null) {
             return;
         }
-        if (!(failure instanceof OffsetOutOfRangeException missing)) {
-            throw brokers.stallFor(failure);
-        }
         // Another topic of the name would seem truncated too.
-        long[] ends = brokers.replicatedEnds(brokers.sizes(List.of(topic.id())).await())
-                .await()
-                .getOrDefault(topic.name(), new long[0]);
-        Map<Integer, Long> cutAt = new TreeMap<>();
-        for (TopicPartition partition : missing.partitions()) {
-            int number = partition.partition();
-            long end = failure instanceof LogTruncationException truncated
-                            && truncated.divergentOffsets().containsKey(partition)
-                    ? Check.notNull(truncated.divergentOffsets().get(partition), "the offset")
-                            .offset()
-                    : number < ends.length ? ends[number] : Long.MAX_VALUE;
-            if (end < place.of(number).next()) {
-                cutAt.put(number, end);
+        brokers.sizes(List.of(topic.id())).await();
+        Map<Integer, Long> resumeAt = new TreeMap<>();
+        for (Map.Entry<Integer, Proof.Lost> each : losses.entrySet()) {
+            Proof.Lost lost = each.getValue();
+            Anchor anchor = lost.at().anchor();
+            long upto = lost.isExact() || anchor == null
+                    ? lost.upto()
+                    : Math.min(lost.upto(), brokers.firstAfter(topic.name(), each.getKey(), anchor.latestMillis()));
+            if (upto < place.of(each.getKey()).next()
+                    || lost.at().next() == place.of(each.getKey()).next()) {
+                resumeAt.put(each.getKey(), upto);
             }
         }
-        if (cutAt.isEmpty()) {
-            throw Stall.waiting("topic " + topic.name() + " lacks an offset that was asked for");
+        if (resumeAt.isEmpty()) {
+            throw Stall.movingOn("topic " + topic.name() + " has lost records that had only been fetched");
         }
-        Map.Entry<Integer, Long> first = cutAt.entrySet().iterator().next();
-        lose(
-                "the log of partition " + first.getKey() + " of topic " + topic.name()
-                        + " has been truncated to offset " + first.getValue() + ", after it was read up to "
-                        + place.of(first.getKey()).next(),
-                cutAt,
-                Long.MIN_VALUE);
+        int first = resumeAt.keySet().iterator().next();
+        place = place.with(new Place.Loss(
+                "the log of partition " + first + " of topic " + topic.name() + " has been "
+                        + (Check.notNull(losses.get(first), "the loss").isExact() ? "truncated" : "put back")
+                        + " to offset " + resumeAt.get(first) + ", after it was read up to "
+                        + place.of(first).next(),
+                resumeAt));
     }
 
     @Override
@@ -256,114 +209,33 @@ final class TableStream implements AutoCloseable {
         fetcher.close();
     }
 
-    /** An offset with no record may be a marker, or what compaction has taken. */
-    private boolean checkGaps(List<Fetcher.Run> runs, Cut cut) {
-        if (!topic.cleaning().compacts()) {
-            return true;
-        }
-        long now = System.currentTimeMillis();
-        Map<Integer, Long> next = new HashMap<>();
-        for (Fetcher.Run run : runs) {
-            Place.Offset start = place.of(run.partition());
-            long from = next.getOrDefault(run.partition(), start.next());
-            next.put(run.partition(), run.after().next());
-            if (run.after().next() - from == run.records().size()) {
-                continue;
+    private void noteHoles(List<Run> runs, RowBuilder out) {
+        for (Run run : runs) {
+            if (run.hole() != null) {
+                RecordDecoder.note(
+                        out,
+                        errorsId,
+                        place.serial(),
+                        run.partition(),
+                        run.hole().from(),
+                        holes.describe(run));
+                place = place.numberedUpTo(place.serial() + 1);
             }
-            if (System.nanoTime() - cut.nanos() > LEAST_COMPACTION_NANOS) {
-                compactedAtNanos = System.nanoTime();
-            }
-            long unread = now - place.levelAtMillis();
-            if (place.levelAtMillis() > 0
-                    && start.epoch() >= 0
-                    && unread > Math.max(topic.cleaning().tombstoneMillis(), LEAST_TOMBSTONE_MILLIS)) {
-                lose(
-                        "compacted topic " + topic.name() + " has gone unread for " + unread
-                                + " ms, which is longer than its delete.retention.ms, so deletes may be missing",
-                        Map.of(run.partition(), from),
-                        Long.MIN_VALUE);
-                return false;
-            }
-        }
-        return true;
-    }
-
-    private void lose(String reason, Map<Integer, Long> resumeAt, long truncatedAtMillis) {
-        place = place.with(new Place.Loss(reason, resumeAt, truncatedAtMillis));
-    }
-
-    private List<Portion> decode(List<Fetcher.Run> runs) throws Stall {
-        List<Portion> portions = new ArrayList<>(List.of(new Portion(place.serial())));
-        for (Fetcher.Run run : runs) {
-            prepare(run.records());
-            for (int from = 0; from < run.records().size(); ) {
-                if (portions.getLast().count == SLICE_RECORDS) {
-                    portions.add(new Portion(portions.getLast().firstSerial + SLICE_RECORDS));
-                }
-                Portion last = portions.getLast();
-                int to = Math.min(run.records().size(), from + SLICE_RECORDS - last.count);
-                last.lists.add(run.records().subList(from, to));
-                last.count += to - from;
-                from = to;
-            }
-        }
-        int share = MOST_EDIT_BYTES / portions.size();
-        SideBySide.run(pool, MOST_HELPERS, portions.size(), number -> decode(portions.get(number), share));
-        return portions;
-    }
-
-    private void prepare(List<ConsumerRecord<byte[], byte[]>> records) throws Stall {
-        try {
-            for (int i = 0; registry != null && i < records.size(); i++) {
-                RecordDecoder.prepare(spec, registry, records.get(i));
-            }
-        } catch (IOException e) {
-            throw new Stall(
-                    Stall.Kind.FAILED,
-                    "the registry gives no schema (" + Confidential.mark(String.valueOf(e.getMessage())) + ")");
         }
     }
 
-    private void decode(Portion portion, int mostBytes) {
-        RecordDecoder decoder = new RecordDecoder(spec, errorsId, registry);
-
-        portion.edits = new RowBuilder(64 * portion.count);
-        for (List<ConsumerRecord<byte[], byte[]>> records : portion.lists) {
-            for (ConsumerRecord<byte[], byte[]> record : records) {
-                if (portion.edits.length() > mostBytes) {
-                    portion.isCutShort = true;
-                    return;
-                }
-                RecordDecoder.Outcome outcome = record.timestamp() <= place.truncatedAtMillis()
-                        ? RecordDecoder.Outcome.TAKEN
-                        : decoder.decode(record, portion.firstSerial + portion.decoded, portion.edits);
-                portion.decoded++;
-                if (outcome == RecordDecoder.Outcome.TRUNCATION) {
-                    portion.truncation = record;
-                    return;
-                }
-                portion.bad += outcome == RecordDecoder.Outcome.BAD ? 1 : 0;
-            }
-        }
-        if (spec.table().isAppended()) {
-            portion.edits = Edits.bundled(portion.edits, spec.table().id());
-        }
-    }
-
-    private void advance(List<Fetcher.Run> runs) {
+    private void advance(List<Run> runs) {
         List<Place.Offset> offsets = new ArrayList<>(place.partitions());
         long serial = place.serial();
-        for (Fetcher.Run run : runs) {
+        for (Run run : runs) {
             while (offsets.size() <= run.partition()) {
                 offsets.add(Place.Offset.START);
             }
-            offsets.set(run.partition(), run.after());
+            offsets.set(run.partition(), offsets.get(run.partition()).after(run));
             serial += run.records().size();
         }
-        place = place.with(offsets)
-                .numberedUpTo(serial)
-                .levelAt(place.levelAtMillis() == 0 ? System.currentTimeMillis() : place.levelAtMillis());
+        place = place.with(offsets).numberedUpTo(serial);
         progressAtNanos = System.nanoTime();
-        fetcher.remove(runs);
+        arrivals.remove(runs);
     }
 }

@@ -47,7 +47,7 @@ class RecordDecoderTest {
     /** The text of the last column, or the reason in the table of errors. */
     private static String outcome(RecordDecoder decoder, byte[] value, SqlType type, int column) {
         RowBuilder out = new RowBuilder();
-        decoder.decode(new ConsumerRecord<>("t", 0, 0, "1".getBytes(UTF_8), value), 0, out);
+        decoder.decode(new ConsumerRecord<>("t", 0, 0, "1".getBytes(UTF_8), value), 0, 0, out);
         String text = "no edit";
         for (Changes edits = Changes.of(out.toBytes()); edits.next(); ) {
             Slice stored = edits.newRow();

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -95,6 +96,10 @@ final class CatalogSync {
                                 .map(Description::revision)
                                 .orElse(0L)
                         < latest().revisionOf(source);
+    }
+
+    OptionalLong tickMicros() {
+        return controller.tickMicros();
     }
 
     /** The catalog as this node last heard of it. */

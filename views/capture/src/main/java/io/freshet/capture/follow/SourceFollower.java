@@ -20,6 +20,7 @@ import io.freshet.runtime.Timer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -263,6 +264,11 @@ public final class SourceFollower implements Feeder {
         @Override
         public Catalog catalog() {
             return catalog.latest();
+        }
+
+        @Override
+        public OptionalLong tickMicros() {
+            return catalog.tickMicros();
         }
 
         @Override

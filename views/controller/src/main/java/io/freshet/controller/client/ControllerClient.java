@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -272,6 +273,11 @@ public final class ControllerClient {
                 new ControllerCalls.GetSinks(),
                 SINKS_TIMEOUT,
                 (reply, result) -> result.complete(((ControllerCalls.Sinks) reply).statuses()));
+    }
+
+    /** The controller's monotonic clock, once it has been heard. Any thread may ask. */
+    public OptionalLong tickMicros() {
+        return clock.tickMicros();
     }
 
     /** How long ago the moment was taken. */

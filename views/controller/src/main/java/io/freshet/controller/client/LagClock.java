@@ -2,6 +2,7 @@ package io.freshet.controller.client;
 
 import io.freshet.core.Moment;
 import io.freshet.runtime.Env;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the controller's monotonic clock with this node's, so that lag keeps growing while the two are apart. */
@@ -42,12 +43,17 @@ final class LagClock {
         return last != null && localMicros() - last.localMicros() < FRESH_MICROS;
     }
 
+    OptionalLong tickMicros() {
+        Reading last = reading;
+        return last == null
+                ? OptionalLong.empty()
+                : OptionalLong.of(last.tickMicros() + localMicros() - last.localMicros());
+    }
+
     /** A node that has never heard from the controller has only its wall clock to go by. */
     long ageMicros(Moment moment) {
-        Reading last = reading;
-        long age = last == null
-                ? env.wallMicros() - moment.timeMicros()
-                : last.tickMicros() + localMicros() - last.localMicros() - moment.tickMicros();
+        OptionalLong tick = tickMicros();
+        long age = tick.isEmpty() ? env.wallMicros() - moment.timeMicros() : tick.getAsLong() - moment.tickMicros();
         return Math.max(age, 0);
     }
 

@@ -1,0 +1,67 @@
+package io.freshet.kafka.feed;
+
+import io.freshet.core.Check;
+import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive offsets of one partition. Either the log has none of them, or each is one of these records, a marker or an aborted record.
+ *
+ * @param hole null unless it has none
+ */
+record Run(
+        int partition,
+        List<ConsumerRecord<byte[], byte[]>> records,
+        int bytesEach,
+        Mark after,
+        @Nullable Hole hole) {
+    /**
+     * Offsets that the cleaner has emptied.
+     *
+     * @param askedNanos when the fetch that showed it was sent
+     * @param seenNanos when its answer had come
+     * @param logEnd whichever records have replaced the missing ones are before this offset
+     */
+    record Hole(long from, long askedNanos, long seenNanos, long logEnd) {}
+
+    long bytes() {
+        return (long) bytesEach * records.size();
+    }
+
+    /** Whether {@link #upTo} gives anything. */
+    boolean startsBefore(long limit) {
+        if (hole != null) {
+            return hole.from < limit;
+        }
+        return records.isEmpty() ? after.next() <= limit : records.getFirst().offset() < limit;
+    }
+
+    /** Its records before the limit, or this many of them. A hole is taken whole. */
+    Run upTo(long limit, long mostRecords) {
+        int count = (int) Math.min(records.size(), mostRecords);
+        if (records.isEmpty() || (count == records.size() && after.next() <= limit)) {
+            return this;
+        }
+        while (records.get(count - 1).offset() >= limit) {
+            count--;
+        }
+        ConsumerRecord<byte[], byte[]> last = records.get(count - 1);
+        Anchor anchor =
+                Anchor.at(last, Check.notNull(after.anchor(), "the anchor").latestMillis());
+        return new Run(
+                partition,
+                records.subList(0, count),
+                bytesEach,
+                new Mark(last.offset() + 1, last.leaderEpoch().orElse(-1), anchor),
+                null);
+    }
+
+    /** What {@link #upTo} has left, or null. */
+    @Nullable
+    Run beyond(Run part) {
+        return part.after.next() == after.next()
+                ? null
+                : new Run(partition, records.subList(part.records.size(), records.size()), bytesEach, after, null);
+    }
+}
