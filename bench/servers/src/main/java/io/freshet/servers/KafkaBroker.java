@@ -115,9 +115,14 @@ public final class KafkaBroker implements AutoCloseable {
         return "127.0.0.1:" + loginPort;
     }
 
+    /** All that it stores. */
+    public Path data() {
+        return folder.resolve("data");
+    }
+
     /** The file that has a partition's first records. */
     public Path firstSegmentOf(String topic, int partition) {
-        return folder.resolve("data", topic + "-" + partition, "%020d.log".formatted(0));
+        return data().resolve(topic + "-" + partition, "%020d.log".formatted(0));
     }
 
     public long pid() {

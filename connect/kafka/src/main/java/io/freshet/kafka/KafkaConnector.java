@@ -68,6 +68,11 @@ public final class KafkaConnector implements Connector {
         return new OneReading(log);
     }
 
+    @Override
+    public boolean reusesPlaces() {
+        return true;
+    }
+
     /** The place is {@code topic:partition:offset}, or several with commas between them. */
     @Override
     public Predicate<Cursor> awaited(SourceDef source, Catalog catalog, String place) {

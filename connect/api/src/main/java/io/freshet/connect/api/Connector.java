@@ -65,6 +65,14 @@ public interface Connector {
                 "a source of the kind \"" + kind() + "\" gives its positions itself: put one in freshet.min_frontier");
     }
 
+    /**
+     * Whether such a place may come to name something else, as in a topic that is made again. A cursor then shows it only once the
+     * upstream has been read afresh.
+     */
+    default boolean reusesPlaces() {
+        return false;
+    }
+
     /** One source's upstream, during one leadership. It is called on the loop, and never blocks. */
     interface Link {
         /**

@@ -91,10 +91,18 @@ final class AvroValues {
             return value;
         }
         String name = schema.getProp("logicalType");
-        return LogicalTypes.apply(
-                name != null ? name : schema.getProp("connect.name"),
-                schema.getObjectProp("scale") instanceof Number scale ? scale.intValue() : 0,
-                value);
+        return LogicalTypes.apply(name != null ? name : schema.getProp("connect.name"), scaleOf(schema), value);
+    }
+
+    /** Kafka Connect has a place of its own for it. */
+    private static @Nullable Object scaleOf(Schema schema) {
+        if (schema.getType() != Schema.Type.BYTES && schema.getType() != Schema.Type.FIXED) {
+            return null;
+        }
+        Object own = schema.getObjectProp("scale");
+        return own == null && schema.getObjectProp("connect.parameters") instanceof Map<?, ?> parameters
+                ? parameters.get("scale")
+                : own;
     }
 
     private Aliased fields(Schema schema, int depth) throws IOException {

@@ -3,7 +3,9 @@ package io.freshet.kafka.decode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonParser;
+import io.freshet.connect.api.Edits;
 import io.freshet.core.SqlException;
+import io.freshet.core.row.RowBuilder;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
@@ -16,9 +18,17 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.SignStyle;
+import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +38,13 @@ import org.jspecify.annotations.Nullable;
 final class Cell {
     private static final int UUID_BYTES = 16;
     private static final int MOST_WHOLE_DIGITS = 19;
+
+    /** Java's own spelling has a sign outside the years 0 to 9999. */
+    private static final DateTimeFormatter SQL_DATE = new DateTimeFormatterBuilder()
+            .appendValue(ChronoField.YEAR_OF_ERA, 4, 10, SignStyle.NOT_NEGATIVE)
+            .appendPattern("-MM-dd")
+            .appendText(ChronoField.ERA, Map.of(0L, " BC", 1L, ""))
+            .toFormatter(Locale.ROOT);
 
     private final String name;
     private final SqlType type;
@@ -88,7 +105,7 @@ final class Cell {
     /** For a value of a JSON document, in which a string is never a document itself. */
     Datum ofJson(@Nullable Object value) {
         if (element != null && value instanceof List<?> list) {
-            return ArrayValues.of(list.stream().map(element::ofJson).toList());
+            return arrayOf(list, element::ofJson);
         }
         return of(value != null && isJson() ? Json.write(value) : value);
     }
@@ -101,10 +118,9 @@ final class Cell {
                 case Object other when isJson() -> parse(Json.write(other));
                 case Number number -> ofNumber(number);
                 case Instant instant when isTimestamp() -> ofInstant(instant);
+                case LocalDate date when kind == TypeKind.DATE || isTimestamp() -> parse(SQL_DATE.format(date));
                 case byte[] bytes -> ofBytes(bytes);
-                case List<?> list
-                when element != null ->
-                    ArrayValues.of(list.stream().map(element::of).toList());
+                case List<?> list when element != null -> arrayOf(list, element::of);
                 case List<?> _, Map<?, ?> _ -> parse(Json.write(value));
                 default -> parse(value.toString());
             };
@@ -117,8 +133,28 @@ final class Cell {
         return new BadRecord("column " + name + ": " + reason);
     }
 
+    /** An element may be far bigger than its text, so the size is checked as they are made. */
+    private Datum arrayOf(List<?> given, Function<@Nullable Object, Datum> conversion) {
+        List<Datum> elements = new ArrayList<>(given.size());
+        RowBuilder stored = new RowBuilder();
+        long bytes = 0;
+        for (Object each : given) {
+            elements.add(conversion.apply(each));
+            elements.getLast().addTo(stored.clear());
+            bytes += stored.length();
+            if (bytes > Edits.MOST_ROW_BYTES) {
+                throw bad("its row would have over " + (Edits.MOST_ROW_BYTES >> 20) + " MB");
+            }
+        }
+        return ArrayValues.of(elements);
+    }
+
     private Datum ofNumber(Number number) {
         if (isTimestamp()) {
+            String infinity = number instanceof Long count ? LogicalTypes.infinityOf(count) : null;
+            if (infinity != null) {
+                return parse(infinity);
+            }
             if (epochUnit == null) {
                 throw bad("a number is no time, unless the table has the option epoch_unit");
             }

@@ -9,9 +9,11 @@ import io.freshet.expr.TypeKind;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,14 @@ final class Debezium {
     private static final String PLACEHOLDER = "__debezium_unavailable_value";
     private static final byte[] PLACEHOLDER_BYTES = PLACEHOLDER.getBytes(UTF_8);
 
-    /** What arrays of numbers have in its place. */
+    /** Itself, an hstore as JSON, and bytes under each {@code binary.handling.mode}. */
+    private static final List<String> PLACEHOLDER_TEXTS = List.of(
+            PLACEHOLDER,
+            "{\"" + PLACEHOLDER + "\":\"" + PLACEHOLDER + "\"}",
+            Base64.getEncoder().encodeToString(PLACEHOLDER_BYTES),
+            HexFormat.of().formatHex(PLACEHOLDER_BYTES));
+
+    /** What arrays of numbers and of dates have in its place. */
     private static final List<String> PLACEHOLDER_NUMBERS =
             PLACEHOLDER.chars().mapToObj(Integer::toString).toList();
 
@@ -91,10 +100,9 @@ final class Debezium {
             }
             plain = members;
         }
-        String scale = String.valueOf(fieldOf(fieldOf(schema, "parameters"), "scale"));
         return LogicalTypes.apply(
                 fieldOf(schema, "name") instanceof String name ? name : null,
-                scale.matches("-?\\d{1,5}") ? Integer.parseInt(scale) : 0,
+                fieldOf(fieldOf(schema, "parameters"), "scale"),
                 plain);
     }
 
@@ -105,7 +113,10 @@ final class Debezium {
                 elements.stream()
                         .<@Nullable Object>map(each -> untyped(cell, kind, each))
                         .toList();
-            case Integer days when kind == TypeKind.DATE -> LocalDate.ofEpochDay(days);
+            case Integer days when kind == TypeKind.DATE -> LogicalTypes.dateOf(days);
+            case Long count
+            when kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ ->
+                Objects.requireNonNullElse(LogicalTypes.debeziumsInfinityOf(count), count);
             case String text when kind == TypeKind.BYTEA -> decoded(text);
             case String text
             when kind == TypeKind.NUMERIC && BASE64.matcher(text).matches() ->
@@ -117,14 +128,18 @@ final class Debezium {
 
     private static boolean isPlaceholder(@Nullable Object value) {
         return switch (value) {
-            case String text -> text.equals(PLACEHOLDER);
+            case String text -> PLACEHOLDER_TEXTS.contains(text);
             case byte[] bytes -> Arrays.equals(bytes, PLACEHOLDER_BYTES);
             case List<?> elements
             when elements.size() == 1 ->
                 isPlaceholder(elements.getFirst()) || PLACEHOLDER_UUID.equals(elements.getFirst());
             case List<?> elements ->
                 elements.size() == PLACEHOLDER_NUMBERS.size()
-                        && elements.stream().map(String::valueOf).toList().equals(PLACEHOLDER_NUMBERS);
+                        && elements.stream()
+                                .map(each -> String.valueOf(
+                                        each instanceof LocalDate date ? Long.valueOf(date.toEpochDay()) : each))
+                                .toList()
+                                .equals(PLACEHOLDER_NUMBERS);
             case Map<?, ?> entries -> entries.size() == 1 && entries.containsKey(PLACEHOLDER);
             case null, default -> false;
         };

@@ -30,6 +30,7 @@ final class Fields {
     private final List<Cell> cells;
     private final int[] places;
     private final Found[] found;
+    private final @Nullable String[] filledBy;
     private final Map<String, Integer> folded = new HashMap<>();
 
     /** The complement of a place stands for a match in another case. */
@@ -39,6 +40,7 @@ final class Fields {
         this.cells = cells;
         this.places = places;
         this.found = new Found[cells.size()];
+        this.filledBy = new String[cells.size()];
         for (int place : places) {
             String name = table.columns().get(place).name();
             byName.put(name, place);
@@ -75,23 +77,36 @@ final class Fields {
             throw new BadRecord("it has no named fields");
         }
         start(row);
-        fields.forEach((name, value) -> set(name.toString(), value, row, conversion));
+        fields.forEach((name, value) -> set(name.toString(), name.toString(), value, row, conversion));
         if (record instanceof AvroValues.Aliased aliased) {
             aliased.aliases().forEach((alias, name) -> {
-                if (!fields.containsKey(alias)) {
-                    set(alias, fields.get(name), row, conversion);
+                if (!fields.containsKey(alias) && !isFilledBy(name, alias)) {
+                    set(name, alias, fields.get(name), row, conversion);
                 }
             });
         }
         finish();
     }
 
+    /** @param name the field's own, or an alias */
     private void set(
-            String name, @Nullable Object value, Datum[] row, BiFunction<Cell, @Nullable Object, Datum> conversion) {
+            String field,
+            String name,
+            @Nullable Object value,
+            Datum[] row,
+            BiFunction<Cell, @Nullable Object, Datum> conversion) {
         int place = claim(name);
         if (place != NONE) {
             row[place] = conversion.apply(cells.get(place), value);
+            filledBy[place] = field;
         }
+    }
+
+    /** Whether an alias names a column that its field already has. */
+    private boolean isFilledBy(String field, String alias) {
+        int known = lookUp(alias);
+        int place = known < 0 ? ~known : known;
+        return known != NONE && found[place] != Found.NOTHING && field.equals(filledBy[place]);
     }
 
     private void start(Datum[] row) {
@@ -109,8 +124,7 @@ final class Fields {
         }
     }
 
-    /** The place that a field of this name fills. Of two that are spelled alike the last counts, as in {@code jsonb}. */
-    private int claim(String name) {
+    private int lookUp(String name) {
         Integer known = byName.get(name);
         if (known == null) {
             known = folded.getOrDefault(name.toLowerCase(Locale.ROOT), NONE);
@@ -118,6 +132,12 @@ final class Fields {
                 byName.put(name, known);
             }
         }
+        return known;
+    }
+
+    /** The place that a field of this name fills. Of two that are spelled alike the last counts, as in {@code jsonb}. */
+    private int claim(String name) {
+        int known = lookUp(name);
         if (known >= 0) {
             found[known] = Found.EXACTLY;
             return known;

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.apache.avro.AvroRuntimeException;
+import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -83,8 +84,13 @@ public final class Registry implements AutoCloseable {
             return;
         }
         try {
-            schemas.put(id, parse(answer, new Schema.Parser().setValidateDefaults(false), new HashSet<>()));
-        } catch (AvroRuntimeException | BadRecord e) {
+            schemas.put(
+                    id,
+                    parse(
+                            answer,
+                            new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false),
+                            new HashSet<>()));
+        } catch (AvroRuntimeException | NumberFormatException | BadRecord e) {
             refusals.put(id, "schema " + id + " can't be used: " + e.getMessage());
         }
     }

@@ -28,6 +28,11 @@ public record Anchor(long offset, int checksum, long latestMillis) {
                 latestMillis);
     }
 
+    /** The least timestamp that no record which has been read has reached. Brokers take a negative one for a special request. */
+    long laterMillis() {
+        return Math.clamp(latestMillis, -1, Long.MAX_VALUE - 1) + 1;
+    }
+
     private static int checksumOf(long timestamp, @Nullable ByteBuffer key, @Nullable ByteBuffer value) {
         CRC32C sum = new CRC32C();
         sum.update(ByteBuffer.allocate(Long.BYTES + 2 * Integer.BYTES)

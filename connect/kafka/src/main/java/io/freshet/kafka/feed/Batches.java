@@ -105,7 +105,7 @@ final class Batches {
         if (System.nanoTime() - since > DOUBT_NANOS
                 || streams.all().stream().noneMatch(stream -> stream.arrivals.isInDoubt())) {
             for (TableStream stream : streams.all()) {
-                stream.noteLosses(brokers);
+                stream.noteLosses();
             }
         }
     }
@@ -135,8 +135,8 @@ final class Batches {
                         ? link.host.log().widestRow(stream.spec.table().id()) + 1L
                         : 1;
                 long before = stream.place().serial();
-                long took = stream.take(
-                        cut.endsOf(stream.topic.name()), room, Math.ceilDiv(changeBytes, oldRow), brokers, edits);
+                long took =
+                        stream.take(cut.endsOf(stream.topic.name()), room, Math.ceilDiv(changeBytes, oldRow), edits);
                 if (took < 0) {
                     truncate(stream, changes);
                     return;

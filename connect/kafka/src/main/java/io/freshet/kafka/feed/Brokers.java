@@ -172,10 +172,10 @@ public final class Brokers implements AutoCloseable {
         };
     }
 
-    /** The offset of a partition's first record with a later timestamp, or the greatest number if there is none. */
-    long firstAfter(String topic, int number, long millis) throws Stall {
+    /** The offset of a partition's first record with this timestamp or a later one, or the greatest number if there is none. */
+    long firstFrom(String topic, int number, long millis) throws Stall {
         TopicPartition partition = new TopicPartition(topic, number);
-        OffsetSpec later = OffsetSpec.forTimestamp(Math.clamp(millis, -1, Long.MAX_VALUE - 1) + 1);
+        OffsetSpec later = OffsetSpec.forTimestamp(millis);
         long offset = await(admin.listOffsets(Map.of(partition, later)).partitionResult(partition))
                 .offset();
         return offset < 0 ? Long.MAX_VALUE : offset;

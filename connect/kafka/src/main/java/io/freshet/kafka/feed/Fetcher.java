@@ -161,7 +161,6 @@ final class Fetcher implements AutoCloseable {
             }
         }
         proofs.forEach((partition, proof) -> {
-            wire.await(proof.calls());
             Proof.Verdict verdict = proof.verdict();
             if (verdict instanceof Proof.Proved proved && !proved.at().equals(partition.at)) {
                 add(partition, new Run(partition.name.partition(), List.of(), 1, proved.at(), null));

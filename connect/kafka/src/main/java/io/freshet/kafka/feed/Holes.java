@@ -17,13 +17,19 @@ import org.jspecify.annotations.Nullable;
 final class Holes {
     private final TableSpec spec;
     private final Brokers.Topic topic;
+    private final Brokers.Pending<Cleaning> cleaningNow;
     private final Supplier<OptionalLong> tickMicros;
     private @Nullable Long lastSeenNanos;
 
     /** @param tickMicros the controller's monotonic clock */
-    Holes(TableSpec spec, Brokers.Topic topic, Supplier<OptionalLong> tickMicros) {
+    Holes(
+            TableSpec spec,
+            Brokers.Topic topic,
+            Brokers.Pending<Cleaning> cleaningNow,
+            Supplier<OptionalLong> tickMicros) {
         this.spec = spec;
         this.topic = topic;
+        this.cleaningNow = cleaningNow;
         this.tickMicros = tickMicros;
     }
 
@@ -61,8 +67,7 @@ final class Holes {
      *
      * @param firstAskedNanos that of the table's first fetch if it had nothing before, which can't have a key without its delete
      */
-    Place.@Nullable Loss lossIn(List<Run> runs, Place place, @Nullable Long firstAskedNanos, Brokers brokers)
-            throws Stall {
+    Place.@Nullable Loss lossIn(List<Run> runs, Place place, @Nullable Long firstAskedNanos) throws Stall {
         Cleaning cleaning = null;
         for (Run run : runs) {
             Run.Hole hole = run.hole();
@@ -83,7 +88,7 @@ final class Holes {
             }
             cleaning = cleaning != null
                     ? cleaning
-                    : Check.notNull(place.level(), "the level").cleaning().or(brokers.cleaningOf(topic.name()));
+                    : Check.notNull(place.level(), "the level").cleaning().or(cleaningNow.await());
             long unread = unreadMillis(place) - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - hole.seenNanos());
             if (cleaning.compacts() ? unread >= cleaning.tombstoneMillis() : !isExcused) {
                 return new Place.Loss(

@@ -3,8 +3,11 @@ package io.freshet.kafka.feed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
@@ -15,6 +18,8 @@ import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
@@ -39,6 +44,8 @@ final class Proof {
 
     record Unknown() implements Verdict {}
 
+    private final Wire wire;
+    private final TopicIdPartition partition;
     private final Mark at;
     private final Leader leader;
     private final long offset;
@@ -46,11 +53,13 @@ final class Proof {
     private final Wire.Call lastBatch;
 
     Proof(Wire wire, TopicIdPartition partition, Mark at, Leader leader) {
+        this.wire = wire;
+        this.partition = partition;
         this.at = at;
         this.leader = leader;
         this.offset =
                 at.anchor() == null ? Math.max(0, at.next() - 1) : at.anchor().offset();
-        this.epochEnd = leader.epoch() < 0 ? null : wire.send(leader.node(), askForEpochEnd(partition));
+        this.epochEnd = leader.epoch() < 0 ? null : wire.send(leader.node(), askForEpochEnd());
         this.lastBatch = wire.send(
                 leader.node(),
                 FetchRequest.Builder.forConsumer(
@@ -77,12 +86,9 @@ final class Proof {
         return partitions;
     }
 
-    List<Wire.Call> calls() {
-        return epochEnd == null ? List.of(lastBatch) : List.of(epochEnd, lastBatch);
-    }
-
-    /** Once its calls are over. */
+    /** Waits for the answers. */
     Verdict verdict() {
+        wire.await(epochEnd == null ? List.of(lastBatch) : List.of(epochEnd, lastBatch));
         if (epochEnd != null) {
             if (!(epochEnd.answer() instanceof OffsetsForLeaderEpochResponse answer)
                     || epochEnd.connection() != lastBatch.connection()) {
@@ -121,7 +127,34 @@ final class Proof {
             }
         }
         // The cleaner has taken the record, unless a new leader has yet to learn how much is replicated.
-        return fetched.highWatermark() > offset ? proved(at.anchor()) : new Unknown();
+        Anchor anchor = at.anchor();
+        if (fetched.highWatermark() <= offset) {
+            return new Unknown();
+        }
+        return anchor == null ? proved(null) : compareTimes(anchor);
+    }
+
+    /** A record that is later than all which were read is not among them, so it can't lie before the mark. */
+    private Verdict compareTimes(Anchor anchor) {
+        ListOffsetsPartition later = new ListOffsetsPartition()
+                .setPartitionIndex(partition.partition())
+                .setTimestamp(anchor.laterMillis())
+                .setCurrentLeaderEpoch(leader.epoch());
+        Wire.Call call = wire.send(
+                leader.node(),
+                ListOffsetsRequest.Builder.forConsumer(true, IsolationLevel.READ_UNCOMMITTED)
+                        .setTargetTimes(
+                                ListOffsetsRequest.toListOffsetsTopics(Map.of(partition.topicPartition(), later))));
+        wire.await(List.of(call));
+        if (!(call.answer() instanceof ListOffsetsResponse answer)) {
+            return new Unknown();
+        }
+        ListOffsetsPartitionResponse first =
+                answer.topics().getFirst().partitions().getFirst();
+        if (!Wire.isFine(first.errorCode())) {
+            return new Unknown();
+        }
+        return first.offset() >= 0 && first.offset() < at.next() ? new Lost(at, first.offset(), false) : proved(anchor);
     }
 
     private Verdict compare(Anchor found) {
@@ -141,7 +174,7 @@ final class Proof {
         return at.epoch() < 0 ? leader.epoch() : Math.min(at.epoch(), leader.epoch());
     }
 
-    private OffsetsForLeaderEpochRequest.Builder askForEpochEnd(TopicIdPartition partition) {
+    private OffsetsForLeaderEpochRequest.Builder askForEpochEnd() {
         OffsetForLeaderTopicCollection topics = new OffsetForLeaderTopicCollection();
         topics.add(new OffsetForLeaderTopic()
                 .setTopic(partition.topic())

@@ -177,7 +177,7 @@ final class Streams implements AutoCloseable {
         long bufferBytes = Math.clamp(
                 link.loop.mapMemoryBytes() / 4 / tables.readers().size(), LEAST_BUFFER_BYTES, MOST_BUFFER_BYTES);
         Fetcher fetcher = new Fetcher(brokers, topic, place, bufferBytes, onChange);
-        streams.add(new TableStream(link, spec, errorsId, topic, place, fetcher, schemas));
+        streams.add(new TableStream(link, brokers, spec, errorsId, topic, place, fetcher, schemas));
         return tables;
     }
 

@@ -28,6 +28,7 @@ final class TableStream implements AutoCloseable {
     final Fetcher fetcher;
     final Arrivals arrivals;
 
+    private final Brokers brokers;
     private final Decoding decoding;
     private final Holes holes;
     private final Tallies tallies;
@@ -45,6 +46,7 @@ final class TableStream implements AutoCloseable {
 
     TableStream(
             KafkaLink link,
+            Brokers brokers,
             TableSpec spec,
             long errorsId,
             Brokers.Topic topic,
@@ -56,8 +58,9 @@ final class TableStream implements AutoCloseable {
         this.topic = topic;
         this.fetcher = fetcher;
         this.arrivals = fetcher.arrivals;
+        this.brokers = brokers;
         this.decoding = new Decoding(spec, errorsId, link.loop.pool(), registry);
-        this.holes = new Holes(spec, topic, link.host::tickMicros);
+        this.holes = new Holes(spec, topic, () -> brokers.cleaningOf(topic.name()), link.host::tickMicros);
         this.tallies = link.tallies;
         this.place = place.loss() == null ? holes.takeUp(place) : place;
         this.beganEmpty = this.place.levelAtMillis() == 0;
@@ -119,7 +122,7 @@ final class TableStream implements AutoCloseable {
      * Adds the edits of some records before a cut, and gives their size. It stops before a truncation, and returns -1 if that comes first:
      * the caller must then empty the table, and {@link #passTruncation}.
      */
-    long take(long[] ends, long roomBytes, long roomRecords, Brokers brokers, RowBuilder out) throws Stall {
+    long take(long[] ends, long roomBytes, long roomRecords, RowBuilder out) throws Stall {
         List<Run> runs = arrivals.peek(ends, roomBytes, Math.min(roomRecords, mostRecords));
         if (runs.isEmpty() || place.loss() != null) {
             return 0;
@@ -128,7 +131,7 @@ final class TableStream implements AutoCloseable {
         if (firstAsked != null && place.levelAtMillis() == 0) {
             place = holes.levelAt(place, firstAsked);
         }
-        place = place.with(holes.lossIn(runs, place, firstAsked, brokers));
+        place = place.with(holes.lossIn(runs, place, firstAsked));
         if (place.loss() != null) {
             return 0;
         }
@@ -136,7 +139,7 @@ final class TableStream implements AutoCloseable {
         if (portions.stream().anyMatch(portion -> portion.isCutShort)) {
             mostRecords = Math.max(
                     1, portions.stream().mapToLong(portion -> portion.decoded).sum() / 2);
-            return take(ends, roomBytes, roomRecords, brokers, out);
+            return take(ends, roomBytes, roomRecords, out);
         }
         mostRecords = Math.min(Integer.MAX_VALUE, mostRecords + mostRecords / 8 + 1);
         ConsumerRecord<byte[], byte[]> truncation = portions.stream()
@@ -154,7 +157,7 @@ final class TableStream implements AutoCloseable {
         }
         if (truncation != null) {
             long[] before = {truncation.offset()};
-            return arrivals.holdsAnyBefore(before) ? take(before, roomBytes, roomRecords, brokers, out) : -1;
+            return arrivals.holdsAnyBefore(before) ? take(before, roomBytes, roomRecords, out) : -1;
         }
         int had = out.length();
         for (Decoding.Portion portion : portions) {
@@ -173,7 +176,7 @@ final class TableStream implements AutoCloseable {
     }
 
     /** Notes the logs that no longer have what the table has read. */
-    void noteLosses(Brokers brokers) throws Stall {
+    void noteLosses() throws Stall {
         Map<Integer, Proof.Lost> losses = arrivals.losses();
         if (losses.isEmpty() || place.loss() != null) {
             return;
@@ -186,7 +189,7 @@ final class TableStream implements AutoCloseable {
             Anchor anchor = lost.at().anchor();
             long upto = lost.isExact() || anchor == null
                     ? lost.upto()
-                    : Math.min(lost.upto(), brokers.firstAfter(topic.name(), each.getKey(), anchor.latestMillis()));
+                    : Math.min(lost.upto(), brokers.firstFrom(topic.name(), each.getKey(), anchor.laterMillis()));
             if (upto < place.of(each.getKey()).next()
                     || lost.at().next() == place.of(each.getKey()).next()) {
                 resumeAt.put(each.getKey(), upto);

@@ -14,8 +14,10 @@ import io.freshet.plan.Declaration;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
 import io.freshet.source.log.Changes;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -129,6 +131,17 @@ class RecordDecoderTest {
             timestamp | 1500   | "type": "int64", "name": "io.debezium.time.MicroTimestamp" | 1970-01-01 00:00:00.0015
             timestamp | 1500   |                                                          | bad: column v: a number is no time
             bytea     | "AeI=" |                                                          | \\x01e2
+            timestamp | 9223372036825200000  | "name": "io.debezium.time.MicroTimestamp" | infinity
+            timestamp | -9223372036832400000 | "name": "io.debezium.time.MicroTimestamp" | -infinity
+            timestamp | 9223372036825200000  | "name": "io.debezium.time.Timestamp"      | infinity
+            timestamp | 9223372036854775807  | "name": "io.debezium.time.NanoTimestamp"  | infinity
+            timestamp | -9223372036832400000 |                                           | -infinity
+            date      | 2146033979           | "name": "io.debezium.time.Date"           | infinity
+            date      | -2147472691          |                                           | -infinity
+            date      | 2932897              | "name": "io.debezium.time.Date"           | 10000-01-01
+            date      | -719528              | "name": "io.debezium.time.Date"           | 0001-01-01 BC
+            time      | 86400000000          | "name": "io.debezium.time.MicroTime"      | 24:00:00
+            numeric   | "AeI=" | "type": "bytes", "name": "org.apache.kafka.connect.data.Decimal" | bad: a decimal's schema gives no scale
             jsonb     | "[1]"  |                                                          | [1]
             """)
     void readsDebeziumsValues(String typeName, String value, @Nullable String field, String expected) {
@@ -146,6 +159,57 @@ class RecordDecoderTest {
         assertThat(expected.startsWith("bad") ? found.substring(0, Math.min(found.length(), expected.length())) : found)
                 .as(found)
                 .isEqualTo(expected);
+    }
+
+    @Test
+    void knowsEachFormOfDebeziumsPlaceholder() {
+        String text = "__debezium_unavailable_value";
+        Cell any = new Cell("v", SqlType.TEXT, null);
+        String days = text.chars().boxed().toList().toString();
+        for (String value : List.of(
+                "{'schema': {'name': 'io.debezium.data.Json'}, 'payload': '{\\'%1$s\\':\\'%1$s\\'}'}".formatted(text),
+                "{'schema': {'items': {'name': 'io.debezium.time.Date'}}, 'payload': " + days + "}",
+                "{'schema': {'type': 'string'}, 'payload': '" + HexFormat.of().formatHex(text.getBytes(UTF_8))
+                        + "'}")) {
+            Debezium.Part part =
+                    Debezium.ofJson(Json.read(value.replace('\'', '"').getBytes(UTF_8)));
+            assertThat(part.convert(any, part.content())).as(value).isSameAs(Debezium.UNCHANGED);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            "logicalType": "decimal", "precision": 9, "scale": 2                                           | 12.34
+            "logicalType": "decimal", "precision": 9                                                       | 1234
+            "logicalType": "decimal", "precision": "9", "scale": "2"                                       | 12.34
+            "connect.name": "org.apache.kafka.connect.data.Decimal", "connect.parameters": {"scale": "2"} | 12.34
+            "logicalType": "decimal", "precision": 9, "scale": "two"                                       |
+            "connect.name": "org.apache.kafka.connect.data.Decimal"                                        |
+            """)
+    void anAvroDecimalHasItsSchemasScaleOrIsUnreadable(String meaning, @Nullable BigDecimal expected) {
+        Schema schema = new Schema.Parser().parse("{\"type\": \"bytes\", " + meaning + "}");
+        Object read = AvroValues.read(schema, new byte[] {4, 0x04, (byte) 0xD2}, 0);
+        assertThat(read instanceof LogicalTypes.Unreadable ? null : read).isEqualTo(expected);
+    }
+
+    @Test
+    void anAliasInAnotherCaseIsNoSecondField() {
+        Schema schema = new Schema.Parser().parse("""
+                {"type": "record", "name": "r", "fields": [{"name": "truckId", "type": "int", "aliases": ["truckID", "TruckId"]}]}""");
+        TableDef table = new TableDef(TABLE, "s", "t", List.of(ColumnDef.of("truckid", SqlType.INT4)), List.of());
+        Datum[] row = new Datum[1];
+        new Fields(table, List.of(new Cell("truckid", SqlType.INT4, null)), new int[] {0})
+                .read(AvroValues.read(schema, new byte[] {14}, 0), row, Cell::of);
+        assertThat(row).containsExactly(Datum.of(7));
+    }
+
+    @Test
+    void anArrayIsRefusedAsSoonAsItIsTooBig() {
+        SqlType padded = SqlType.named("bpchar", List.of(1_000_000)).array();
+        String elements = "\"\",".repeat(20) + "[]";
+        RecordDecoder decoder = decoder(List.of(ColumnDef.of("v", padded)), List.of(), Map.of());
+        assertThat(outcome(decoder, ("{\"v\": [" + elements + "]}").getBytes(UTF_8), padded, 0))
+                .isEqualTo("bad: column v: its row would have over 16 MB");
     }
 
     @Test

@@ -171,13 +171,25 @@ final class RollupBinder {
         names.requireOwner(catalog.object(table.relation()).orElseThrow());
         context.readDefinition(table.relation(), "table " + table.qualifiedName());
         if (catalog.followed(table.source()).isPresent()) {
-            Declaration declared = table.declaration();
             names.requireSuperuser("declare a table of a followed source");
-            // After a loss an upsert table is read again, and its old rows would count twice.
             require(
-                    declared != null && (table.primaryKey().isEmpty() || declared.kind() == Declaration.Kind.ROLLUP),
-                    "it must read a built-in table, an append table or another rollup");
+                    isReadOnce(table),
+                    "it must read a built-in table, an append table, the errors of one, or another rollup");
         }
+    }
+
+    /** After a loss an upsert table is read again, with its errors, and the old rows would count twice. */
+    private boolean isReadOnce(TableDef table) {
+        Declaration declared = table.declaration();
+        return declared != null
+                && switch (declared.kind()) {
+                    case RECORDS -> table.primaryKey().isEmpty();
+                    case ERRORS ->
+                        catalog.tableOfRelation(declared.partner())
+                                .filter(this::isReadOnce)
+                                .isPresent();
+                    case ROLLUP -> true;
+                };
     }
 
     private static Rows rowsOf(Plan plan) {

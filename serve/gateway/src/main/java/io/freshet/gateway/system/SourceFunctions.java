@@ -8,8 +8,11 @@ import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.cluster.Cluster;
+import io.freshet.gateway.query.CatchingUp;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** {@code freshet.wait_for}. */
 final class SourceFunctions {
@@ -31,9 +34,13 @@ final class SourceFunctions {
                 .filter(_ -> caller.user().sources(catalog).contains(name))
                 .orElseThrow(() ->
                         new SqlException(SqlState.UNDEFINED_OBJECT, "there is no followed source \"" + name + "\""));
-        return caller.cluster()
-                .minFrontiers()
-                .positionOf(job, source, arguments.get(1).text())
+        Cluster cluster = caller.cluster();
+        Supplier<CompletableFuture<Long>> position = () ->
+                cluster.minFrontiers().positionOf(job, source, arguments.get(1).text());
+        return position.get()
+                .thenCompose(head -> cluster.connectors().of(source).reusesPlaces()
+                        ? CatchingUp.awaitSource(cluster, job, name).thenCompose(_ -> position.get())
+                        : CompletableFuture.completedFuture(head))
                 .thenApply(head -> {
                     Frontier reached = Frontier.of(name, head);
                     caller.settings().raiseMinFrontier(reached);

@@ -317,6 +317,8 @@ class KafkaSourceTest {
         trial.createTopic("reborn", 1);
         trial.send("reborn", 0, "2", "{'n': 2}");
         trial.send("reborn", 0, "3", "{'n': 3}");
+        trial.assertRefused(
+                "57014", "timeout", "SET statement_timeout = 1000", "SELECT freshet.wait_for('again', 'reborn:0:0')");
         trial.awaitState("again", "stopped", "topic reborn has been made again");
         assertThat(trial.sql("TABLE reborn")).containsExactly("1|1");
 
@@ -365,6 +367,10 @@ class KafkaSourceTest {
                 "0A000",
                 "an append table",
                 "CREATE TABLE aging.x ON EXPIRY AS SELECT id, count(*) FROM aging.states GROUP BY 1");
+        trial.assertRefused(
+                "0A000",
+                "an append table",
+                "CREATE TABLE aging.x ON EXPIRY AS SELECT partition, count(*) FROM aging.states_errors GROUP BY 1");
 
         trial.sql("ALTER TABLE aging.events SET (expire_by = at, expire_after = '1 day')");
         trial.send("aging", 0, "1", "{'n': 301, 'at': '2001-01-01'}");

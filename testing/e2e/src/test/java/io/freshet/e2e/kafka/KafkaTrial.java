@@ -194,7 +194,7 @@ final class KafkaTrial implements AutoCloseable {
     }
 
     /** A producer remembers sequence numbers and leaders, which a log that has lost records refuses. */
-    void forgetTopics() {
+    synchronized void forgetTopics() {
         producer.close();
         producer = producer(Map.of());
     }

@@ -1,0 +1,54 @@
+# What a Kafka table can prove
+
+**The problem.** Models testing release 0.5.0 showed thirteen ways in which a table skipped records, kept deleted keys or answered too early, each with the source saying `streaming`. They had three roots.
+
+1. Kafka's consumer gives no difference between an offset that is a marker and one that the cleaner has emptied. So the connector guessed, by the topic's present settings and by two constants, 0.5 s and 1 s.
+2. The consumer reconnects, and follows its own idea of the leader, without saying so. Its one check, by leader epochs, passes a cluster that was put back, since both starts from a copy give the same epoch.
+3. A loss that could be seen again was never logged, so a `RESYNC` could not be tied to it.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Mend each: log the stop of a compacted append table, store one more epoch, end a run at its cut | It leaves the guessing. A topic that is compacted and put right during one outage would still lose records. Not built. |
+| Require `min.compaction.lag.ms`, `delete.retention.ms` and `LogAppendTime` | It refuses most compacted topics, which have the default lag of 0. Not built. |
+| Let every skipped offset spoil earlier cuts | A transactional topic skips one at each commit, and would have no frontier. Not built. |
+| A second consumer with `read_uncommitted`, to explain gaps | It shows aborted records, but still no markers (`CompletedFetch.nextFetchedRecord`). Not built. |
+| **Fetch by the clients' network layer, and walk the batches** | Chosen. TLS, SASL, versions, throttling and decompression stay the library's. |
+
+With the batches at hand a hole is a fact. With no hole, nothing was cleaned, and no clock or setting is asked at all. The same step bounds memory by unpacked bytes, which the consumer's count of records could not.
+
+## What was checked in Kafka's source
+
+- The cleaner stops at the last stable offset (`LogCleanerManager.cleanableOffsets`). So whatever replaced a hole's records was stable when the hole was seen, and any later cut has it.
+- A delete gets its horizon at its first cleaning, as that time plus the `delete.retention.ms` of that time (`MemoryRecords.filterTo`). A later change of the setting doesn't move it, so the stricter of old and new counts.
+- A batch that is written again keeps its last offset, and its records keep their timestamps. Its own checksum changes, so the anchor is a record's.
+- `ListOffsets` for the end gives the leader's present epoch. A later leader that never had a record of that epoch still answers with where the next began (`LeaderEpochFileCache.endOffsetFor`), so that epoch serves for a table that starts at the end.
+
+## The age of a hole
+
+Only here is a clock still needed, since a delete that is gone leaves nothing. Reading the whole topic again would need none, but that is what `RESYNC` does, and it fills every view again.
+The age is the greater of what the wall clocks and the controller's ticks say. The ticks alone would not do: a restored cluster starts them afresh.
+
+## A last record that is gone
+
+Stopping whenever the cleaner has taken the anchor would stop most upsert tables after any long outage. So the anchor also has the latest timestamp that was read, and the broker is asked for the first record after it.
+If that lies before the place, the log is another. The same question tells `RESYNC` where an append table goes on, with no record twice.
+
+## Deposed leaders
+
+A successor knows itself, so each reading also asks every live replica's broker for its metadata, in the same round trip. A majority would not do, since any one replica can be the successor.
+
+## Costs
+
+- While a broker with a replica is silent and Kafka has not yet fenced it, there is no new frontier: 9 s by default. Before, that held only for a broker that led some partition. One that only Freshet can't reach stalls the source for as long as that lasts.
+- Each reading has one `Metadata` request for each such broker, where it had one in all.
+- Each new connection or epoch fetches one batch of each partition again.
+- Fetches have no session, so each names all its partitions.
+- The cursor has about 15 more bytes for each partition, and a Debezium row its offset.
+- `Wire`, `Leaders`, `Proof`, `Fetcher` and `Unpacker` use classes that Kafka doesn't promise to keep.
+
+## What remains
+
+- A `delete.retention.ms` that is lowered and raised again within one outage. The broker then has the same log and settings as if it had only been compacted.
+- Brokers that are put back, if every record that differs is also removed before Freshet looks.
