@@ -114,7 +114,11 @@ public final class RecordDecoder {
         Edits.insert(out, errorsId, Slice.of(new RowBuilder().addWord(serial)), Slice.of(row));
     }
 
-    /** @param unbrokenFrom the cleaner has taken no unread record of its key from this offset of its partition on */
+    /**
+     * Adds a record's edits.
+     *
+     * @param unbrokenFrom the cleaner has taken no unread record of its key from this offset of its partition on
+     */
     public Outcome decode(ConsumerRecord<byte[], byte[]> record, long serial, long unbrokenFrom, RowBuilder out) {
         this.unbrokenFrom = unbrokenFrom;
         return decode(record, serial, false, out);
@@ -221,7 +225,7 @@ public final class RecordDecoder {
         }
         int first = table.primaryKey().getFirst();
         if (spec.keyFormat() == Format.TEXT) {
-            values[first] = cells.get(first).of(bytes);
+            values[first] = whole(bytes, Format.TEXT, cells.get(first));
         } else {
             Debezium.Part part = partOf(bytes, spec.keyFormat());
             BiFunction<Cell, @Nullable Object, Datum> conversion = spec.envelope() == Envelope.DEBEZIUM

@@ -22,6 +22,8 @@ final class Decoding {
     /** Enough for a thread to be worth waking. */
     private static final int SLICE_RECORDS = 1024;
 
+    private static final int SLICE_BYTES = 1 << 20;
+
     private static final int MOST_HELPERS = 8;
 
     /** A small record can make a big row, as a bad one does in a table of many columns. */
@@ -43,6 +45,7 @@ final class Decoding {
 
         private final List<Stretch> stretches = new ArrayList<>();
         private final long firstSerial;
+        private int bytes;
 
         private Portion(long firstSerial) {
             this.firstSerial = firstSerial;
@@ -70,11 +73,15 @@ final class Decoding {
             reached.put(run.partition(), before.after(run));
             prepare(run.records());
             for (int from = 0; from < run.records().size(); ) {
-                if (portions.getLast().count == SLICE_RECORDS) {
-                    portions.add(new Portion(portions.getLast().firstSerial + SLICE_RECORDS));
-                }
                 Portion last = portions.getLast();
-                int to = Math.min(run.records().size(), from + SLICE_RECORDS - last.count);
+                if (last.count == SLICE_RECORDS || last.bytes >= SLICE_BYTES) {
+                    last = new Portion(last.firstSerial + last.count);
+                    portions.add(last);
+                }
+                int room =
+                        Math.min(SLICE_RECORDS - last.count, Math.ceilDiv(SLICE_BYTES - last.bytes, run.bytesEach()));
+                int to = Math.min(run.records().size(), from + room);
+                last.bytes += (to - from) * run.bytesEach();
                 last.stretches.add(new Stretch(run.records().subList(from, to), before.cleaned()));
                 last.count += to - from;
                 from = to;

@@ -82,6 +82,8 @@ public record Place(
     }
 
     /**
+     * How far the cleaner has been at work.
+     *
      * @param holeEnd where the last hole ends
      * @param upto a record before this offset may have replaced one that was never read
      */

@@ -162,6 +162,13 @@ class RecordDecoderTest {
     }
 
     @Test
+    void aTextKeyOfADocumentIsThatDocument() {
+        RecordDecoder decoder =
+                decoder(List.of(ColumnDef.of("k", SqlType.JSONB)), List.of(0), Map.of("key_format", "text"));
+        assertThat(outcome(decoder, "{}".getBytes(UTF_8), SqlType.JSONB, 0)).isEqualTo("1");
+    }
+
+    @Test
     void knowsEachFormOfDebeziumsPlaceholder() {
         String text = "__debezium_unavailable_value";
         Cell any = new Cell("v", SqlType.TEXT, null);
