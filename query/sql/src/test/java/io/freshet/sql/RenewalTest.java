@@ -51,6 +51,22 @@ class RenewalTest {
                 .hasMessageContaining("changed meanwhile");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WITH r AS (SELECT t.c FROM s.t JOIN s.t u ON u.id = t.id + 1 WHERE u.c = 'n') SELECT id, (SELECT count(*) FROM r) FROM s.t JOIN r ON id = r.c::int",
+                "WITH r AS (SELECT c FROM s.t WHERE id > 1) SELECT x.c FROM r x, r y WHERE x.c::int > 0",
+                "SELECT * FROM (WITH r AS (SELECT c FROM s.t WHERE id > 1) SELECT c FROM r UNION ALL SELECT c FROM r) u WHERE c::int > 0"
+            })
+    void aWithQueryThatIsReadTwiceIsPlannedAgainAsItWas(String query) {
+        ViewDef view = view(query);
+        catalog = catalog.apply(List.of(new CatalogChange.CreateView(view)));
+
+        assertThat(Replanner.raise(catalog, view, ClusterVersion.spoken() + 1, _ -> {}, ids::incrementAndGet))
+                .singleElement()
+                .isInstanceOf(CatalogChange.KeepView.class);
+    }
+
     @Test
     void aRaiseKeepsTheViewsThatMeanTheSameAndShowsTheOthersUntilTheyAreReplaced() {
         int raised = ClusterVersion.spoken() + 1;

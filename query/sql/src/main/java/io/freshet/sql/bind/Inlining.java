@@ -72,7 +72,7 @@ final class Inlining {
     }
 
     <T> T within(long id, QualifiedName name, String sql, Function<Query, T> binder) {
-        Parser.Stored stored = parsed.computeIfAbsent(sql, Parser::parseStored);
+        Parser.Stored stored = parsed(sql);
         if (depth + stored.depth() > MOST_DEPTH || ++uses > MOST_USES) {
             throw new SqlException(
                     SqlState.STATEMENT_TOO_COMPLEX,
@@ -118,6 +118,11 @@ final class Inlining {
     }
 
     Spans spansOf(String sql) {
-        return parsed.computeIfAbsent(sql, Parser::parseStored).spans();
+        return parsed(sql).spans();
+    }
+
+    /** Each pass of a binding must get the same nodes, since it knows what the last one found by their identity. */
+    Parser.Stored parsed(String sql) {
+        return parsed.computeIfAbsent(sql, Parser::parseStored);
     }
 }

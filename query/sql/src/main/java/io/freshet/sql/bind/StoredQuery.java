@@ -96,7 +96,7 @@ public final class StoredQuery {
                     references,
                     context -> asStored(context, known -> {
                         known.requireNoneMissedBy(
-                                meaningOf(Parser.parseStored(sql).query(), context).plan);
+                                meaningOf(context.inlining.parsed(sql).query(), context).plan);
                         return known;
                     }));
         }
@@ -121,7 +121,7 @@ public final class StoredQuery {
                     references,
                     context -> asStored(context, _ -> {
                         NamedColumn named = new NamedColumn(context, table, column);
-                        var _ = meaningOf(Parser.parseStored(sql).query(), context);
+                        var _ = meaningOf(context.inlining.parsed(sql).query(), context);
                         return named.isFound();
                     }));
         } catch (SqlException _) {
@@ -137,7 +137,7 @@ public final class StoredQuery {
                 context -> asStored(
                         context,
                         _ -> Reference.of(InheritedOrders.ignored(
-                                meaningOf(Parser.parseStored(sql).query(), context).plan))));
+                                meaningOf(context.inlining.parsed(sql).query(), context).plan))));
     }
 
     /** A function's parameters, result and options, with the times that its defaults have fixed. */

@@ -11,7 +11,6 @@ import io.freshet.plan.Plan;
 import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.SystemObjects;
 import io.freshet.sql.rel.Lists;
-import io.freshet.sql.syntax.Parser;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -144,7 +143,7 @@ final class StoredViewBinder {
         context.text = new BoundText(view.words());
         return new DefinitionBinder(context)
                 .query(
-                        Parser.parseStored(view.sql()).query(),
+                        context.inlining.parsed(view.sql()).query(),
                         view.sql(),
                         Lists.map(view.columns(), ColumnDef::name),
                         context.catalog().rights().ownerOf(view.relation()))
