@@ -23,4 +23,4 @@ The objection above is met by a bound. Beyond 1,000, the oldest departures becom
 
 **Not chosen.** Giving defaults only to oids above the highest that was known when the rule was made. A table that is made first and published later, as migrations do, would get none.
 
-**Left.** A table that is renamed while it is away, and returns after a dump, counts as new. Nothing is left to know it by.
+A table that was renamed while it was away, and returned after a dump, [was mended later](renamed-table-was-reopened-after-a-dump.md).

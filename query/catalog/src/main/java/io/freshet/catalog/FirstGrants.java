@@ -122,14 +122,18 @@ final class FirstGrants {
                 table.name());
     }
 
-    /** Among the first tables of another database, any may be the one that departed. */
+    /** Any table that another database had when the source came to it may be the one that departed, whenever it is published. */
     private static boolean mayBe(TableDef table, Property.Departed departed, Set<String> known) {
         String database = databaseOf(table);
         Upstream.Original original = originalOf(table);
         return isBack(table, departed)
                 || (database.equals(departed.database())
                         ? departed.table() == 0 && original != null && original.oid() <= departed.oid()
-                        : !known.contains(database));
+                        : !known.contains(database) || isOld(original));
+    }
+
+    private static boolean isOld(Upstream.@Nullable Original original) {
+        return original != null && original.lastOldOid() != null && original.oid() <= original.lastOldOid();
     }
 
     /** In another database, only its name tells. */

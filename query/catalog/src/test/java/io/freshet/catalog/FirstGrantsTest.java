@@ -10,6 +10,7 @@ import io.freshet.plan.ColumnDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,19 @@ class FirstGrantsTest {
         TableDef prices = table("prices", 21, "second", 7);
         follow(prices);
         follow(prices, table("salaries", 22, "second", 8), table("fresh", 23, "second", 9));
+
+        assertThat(granted()).containsExactly("fresh");
+    }
+
+    @Test
+    void evenUnderAnotherNameButNotAsATableThatWasMadeThereSince() {
+        follow(PRICES);
+        TableDef prices = besideOldOnes(table("prices", 21, "second", 7), 8);
+        follow(prices);
+        follow(
+                prices,
+                besideOldOnes(table("pay", 22, "second", 8), 8),
+                besideOldOnes(table("fresh", 23, "second", 9), 8));
 
         assertThat(granted()).containsExactly("fresh");
     }
@@ -129,9 +143,15 @@ class FirstGrantsTest {
                         true,
                         null,
                         null,
-                        new Upstream.Original(database, oid, 0, List.of(1), 0, 0, null),
+                        new Upstream.Original(database, oid, 0, List.of(1), 0, 0, null, null),
                         null,
                         null));
+    }
+
+    private static TableDef besideOldOnes(TableDef table, long lastOldOid) {
+        Upstream.Original original = Objects.requireNonNull(table.original());
+        return table.with(Objects.requireNonNull(table.upstream())
+                .describing(table.name(), null, original.with(null, lastOldOid)));
     }
 
     private void follow(TableDef... tables) {

@@ -1,10 +1,12 @@
 package io.freshet.plan;
 
 import io.freshet.core.Hashing;
+import io.freshet.core.codec.Since;
 import io.freshet.expr.Collation;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -69,6 +71,8 @@ public record Upstream(
      * @param salt what its source made identities with
      * @param resyncs its source's count of these
      * @param witness of its last change; null until the first snapshot
+     * @param lastOldOid the highest of any table that its database had when the source came to it, published or not. Those may be copies of
+     *     an earlier database's.
      */
     public record Original(
             String database,
@@ -77,7 +81,12 @@ public record Upstream(
             List<Integer> numbers,
             long salt,
             long resyncs,
-            @Nullable Witness witness) {}
+            @Nullable Witness witness,
+            @Since(8) @Nullable Long lastOldOid) {
+        public Original with(@Nullable Witness latest, @Nullable Long oldOid) {
+            return new Original(database, oid, birth, numbers, salt, resyncs, latest, oldOid);
+        }
+    }
 
     /**
      * What a server's log must have, unless it has been taken back to before a definition. Numbers and oids may then mean others.
@@ -256,19 +265,12 @@ public record Upstream(
     }
 
     public Upstream witnessed(Witness latest) {
-        return original == null || sqlName == null
-                ? this
-                : describing(
-                        sqlName,
-                        otherKey,
-                        new Original(
-                                original.database(),
-                                original.oid(),
-                                original.birth(),
-                                original.numbers(),
-                                original.salt(),
-                                original.resyncs(),
-                                latest));
+        return withOriginal(known -> known.with(latest, known.lastOldOid()));
+    }
+
+    /** It stays as it is if its original is not known. */
+    public Upstream withOriginal(UnaryOperator<Original> change) {
+        return original == null || sqlName == null ? this : describing(sqlName, otherKey, change.apply(original));
     }
 
     public Upstream describing(String name, @Nullable List<Integer> key, @Nullable Original known) {

@@ -188,8 +188,10 @@ final class Describer {
                 partsChanged |= was.isByLeaf() && !tables.getLast().parts().equals(was.parts());
             }
         }
-        TableMapping next =
-                ledger.with(tables).remembering(schema.formerNames(tables)).losing(schema.lostAmong(tables));
+        TableMapping next = ledger.with(
+                        OldTables.marked(tables, table -> !before.containsKey(table.id()), ledger.tables(), control))
+                .remembering(schema.formerNames(tables))
+                .losing(schema.lostAmong(tables));
         // Views will show this DDL, so a later run of the server must prove that it has it.
         if (partsChanged || next.revision() != ledger.revision()) {
             Upstream.Witness witness = continuity.witnessBy(position);

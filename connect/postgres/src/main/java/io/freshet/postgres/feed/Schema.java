@@ -238,7 +238,8 @@ public final class Schema {
                                         numbersOf(table.published()),
                                         saltInUse(),
                                         source.resyncs(),
-                                        last == null ? null : last.witness())));
+                                        last == null ? null : last.witness(),
+                                        last == null ? null : last.lastOldOid())));
     }
 
     private List<Long> namesakesOf(Followed table) {

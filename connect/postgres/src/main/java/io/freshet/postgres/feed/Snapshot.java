@@ -119,7 +119,8 @@ final class Snapshot {
      *
      * @param renewed whether none can, because the difference from the log's rows may not be that from the views'
      */
-    private TableMapping ledgerFor(Layout layout, long position, Catalog catalog, boolean renewed, Past past) {
+    private TableMapping ledgerFor(Layout layout, long position, Catalog catalog, boolean renewed, Past past)
+            throws SQLException {
         SourceDef source = bench.source();
         Optional<TableMapping> last = TableMapping.of(log);
         TableNames naming = last.map(ledger -> TableNames.of(ledger, catalog, source.name()))
@@ -145,7 +146,11 @@ final class Snapshot {
                                         last.map(TableMapping::revision).orElse(0L))
                                 + 1,
                         layout.stamp(),
-                        tables,
+                        OldTables.marked(
+                                tables,
+                                _ -> true,
+                                last.map(TableMapping::tables).orElse(List.of()),
+                                pending.control()),
                         schema.salt(),
                         schema.formerNames(tables))
                 .losing(last.map(TableMapping::lostIdentities).orElse(Set.of()))

@@ -67,7 +67,7 @@ final class SpanningWrites {
                         && !hasLaterEntry(table, ledger)
                         && table.published().typeStamps().isEmpty());
         return ledger.tables().stream()
-                .filter(table -> isSnapshot && sinceOf(table) == oldest
+                .filter(table -> (isSnapshot && sinceOf(table) == oldest)
                         ? table.isByLeaf() && hasLaterEntry(table, ledger)
                         : hasLaterEntry(table, ledger)
                                 || !table.published().typeStamps().isEmpty())
