@@ -30,4 +30,4 @@ A `read_committed` consumer now gets some records that change nothing. They have
 
 ## What remains
 
-If the sink is away until compaction has removed the aborted records, its successor can't know of them. A consumer that read them at the time keeps them until their keys change. One that starts later never sees them.
+If the sink is away until compaction has removed the aborted records, its successor [writes those partitions' keys again](bugs/compaction-hid-aborted-records-from-a-sink.md). It can't know of an aborted key that the view lacks.

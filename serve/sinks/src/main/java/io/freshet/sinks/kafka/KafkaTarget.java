@@ -128,18 +128,20 @@ public final class KafkaTarget implements Target {
             permit.require();
             TopicDescription topic = admin.require();
             admin.abortHanging(producer, TopicAdmin.partitionsOf(topic));
-            Map<TopicPartition, Long> ends = new HashMap<>(admin.ends(TopicAdmin.partitionsOf(topic)));
+            Map<TopicPartition, Long> ends = admin.ends(TopicAdmin.partitionsOf(topic));
             TopicProgress progress = TopicSurvey.of(admin, topic, last, ends, holder, keys, scratch)
                     .progress();
             TopicReader everything = clients.openReader(IsolationLevel.READ_UNCOMMITTED);
             RowRecords records = new RowRecords(keys, values, progress.partitions());
             AbortedKeys aborted = new AbortedKeys(records, scratch);
-            if (progress.shown() != null) {
-                aborted.read(everything, progress.offsets(), ends);
-            }
-            ends.putAll(admin.ends(List.of(admin.progress())));
-            TopicWriter writer = new TopicWriter(producer, topic.name(), ends, progress, permit, everything::hasAny);
+            Map<TopicPartition, Long> withProgress = new HashMap<>(ends);
+            withProgress.putAll(admin.ends(List.of(admin.progress())));
+            TopicWriter writer =
+                    new TopicWriter(producer, topic.name(), withProgress, progress, permit, everything::hasAny);
             writer.commit(progress);
+            if (progress.complete()) {
+                aborted.read(everything, progress.offsets(), ends, writer.markers());
+            }
             claimed = new Claimed(admin, everything, topic, writer, records, aborted, progress);
             return new Granted(progress.shown(), null, false);
         });
@@ -167,7 +169,7 @@ public final class KafkaTarget implements Target {
                 Outgoing record = operation == KeyedChanges.Operation.DELETE
                         ? claim.records().delete(row)
                         : claim.records().put(row);
-                var _ = claim.aborted().overwrite(record.partition(), record.key());
+                claim.aborted().overwrite(record.partition(), record.key());
                 if (biggest == null || !Arrays.equals(record.key(), biggest.key())) {
                     claim.writer().send(record, frontier);
                 }
@@ -213,6 +215,7 @@ public final class KafkaTarget implements Target {
             load = null;
             byte[] frontier = headerOf(version);
             ending.deleteRest(record -> claim.writer().send(record, frontier));
+            claim.aborted().clear();
             claim.writer().commit(claim.progress().showing(version));
         });
     }
@@ -253,6 +256,7 @@ public final class KafkaTarget implements Target {
                 claim.admin().ends(TopicAdmin.partitionsOf(claim.topic())),
                 new Seals(claim.progress().topicId(), claim.progress(), true),
                 claim.records(),
+                claim.aborted(),
                 scratch);
     }
 

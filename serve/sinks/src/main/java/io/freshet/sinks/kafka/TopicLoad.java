@@ -11,6 +11,7 @@ import org.apache.kafka.common.TopicPartition;
 /** Compares a view's rows with what a topic adds up to, both for consumers that skip aborted records and for those that don't. */
 final class TopicLoad {
     private final TopicContents contents;
+    private final AbortedKeys aborted;
 
     // The keys that the load has not come to.
     private final LatestRecords committed;
@@ -23,7 +24,9 @@ final class TopicLoad {
             Map<TopicPartition, Long> ends,
             Seals seals,
             RowRecords records,
+            AbortedKeys aborted,
             Scratch scratch) {
+        this.aborted = aborted;
         contents = new TopicContents(ends.size(), seals, scratch);
         committed = new LatestRecords(scratch);
         uncommitted = new LatestRecords(scratch);
@@ -46,7 +49,7 @@ final class TopicLoad {
         byte[] value = Objects.requireNonNull(put.value());
         boolean isLast = uncommitted.remove(put.partition(), put.key(), value);
         if (committed.remove(put.partition(), put.key(), value)) {
-            return isLast ? Optional.empty() : Optional.of(put.repeated());
+            return isLast && !aborted.mayHaveAnyIn(put.partition()) ? Optional.empty() : Optional.of(put.repeated());
         }
         contents.overwrite(put.partition(), put.key());
         return Optional.of(put);

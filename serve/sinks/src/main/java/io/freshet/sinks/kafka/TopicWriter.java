@@ -54,6 +54,7 @@ final class TopicWriter {
 
     private volatile @Nullable Exception failure;
     private volatile boolean isOutOfStep;
+    private volatile boolean hasSkipped;
     private boolean isInTransaction;
 
     /**
@@ -155,6 +156,11 @@ final class TopicWriter {
         return areGapsEmpty();
     }
 
+    /** How many offsets a transaction takes beside its records, as its first has shown. */
+    int markers() {
+        return hasSkipped ? 2 : 1;
+    }
+
     /** Each reading takes one gap of each partition. */
     private boolean areGapsEmpty() {
         while (!unread.isEmpty()) {
@@ -180,6 +186,7 @@ final class TopicWriter {
         if (expected == null || found < expected) {
             isOutOfStep = true;
         } else if (found > expected) {
+            hasSkipped = true;
             unread.add(new Gap(partition, expected, found));
         }
     }

@@ -10,10 +10,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.StandardOpenOption;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -218,6 +221,41 @@ class TopicIntegrityTest {
                 .hasSize(10)
                 .filteredOn(record -> record.headers().lastHeader("freshet.repeat") != null)
                 .hasSize(changes ? 3 : 4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"swept", "swept_loaded"})
+    void soItDoesIfCompactionHasRemovedThemSince(String name) throws Exception {
+        createSink(name, 5);
+        trial.sql("ALTER SINK " + name + " STOP");
+        topics.abort(name, "{\"k\":1}", "changed", "{\"k\":2}", "changed");
+        List<ConsumerRecord<String, String>> seen = new ArrayList<>(topics.recordsWithAborted(name));
+        topics.configure(
+                name, Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
+        String[] fillers = IntStream.range(10, 30)
+                .mapToObj(k -> Stream.of("{\"k\":" + k + "}", "filler"))
+                .flatMap(pair -> pair)
+                .toArray(String[]::new);
+        eventually(() -> {
+            // Only a write ends a segment, in each partition.
+            topics.abort(name, fillers);
+            assertThat(topics.recordsWithAborted(name)).noneMatch(record -> "changed".equals(record.value()));
+        });
+        if (name.equals("swept_loaded")) {
+            topics.delete(name + ".freshet-progress");
+        }
+        trial.sql("ALTER SINK " + name + " START");
+        trial.awaitEqual(
+                name,
+                () -> Topics.valuesOf(Stream.concat(
+                                seen.stream(),
+                                topics.recordsWithAborted(name).stream().filter(record -> isAfter(seen, record)))
+                        .toList()));
+    }
+
+    private static boolean isAfter(List<ConsumerRecord<String, String>> seen, ConsumerRecord<String, String> record) {
+        return seen.stream()
+                .noneMatch(each -> each.partition() == record.partition() && each.offset() >= record.offset());
     }
 
     @Test
