@@ -76,7 +76,7 @@ final class Lookout {
         while (true) {
             AtomicReference<SQLException> moved = new AtomicReference<>();
             try (Session session = begin();
-                    AddressWatch _ = new AddressWatch(sessions, server, session, moved::set)) {
+                    AddressWatch _ = AddressWatch.of(sessions, server, session, moved::set)) {
                 if (!alternation.isSettledOn(session.startedAt(), System.nanoTime())) {
                     throw new SQLException(Prerequisites.BALANCED);
                 }

@@ -56,7 +56,7 @@ public final class JdbcLine implements Line {
                 .name(env.self().name() + "/probe-" + source.name())
                 .start(() -> {
                     try (Session session = sessions.open(server, TIMEOUT);
-                            AddressWatch _ = new AddressWatch(sessions, server, session, this::fail)) {
+                            AddressWatch _ = AddressWatch.of(sessions, server, session, this::fail)) {
                         Timeline timeline = prepare(session, server);
                         answer(() -> onOpen.accept(timeline));
                         while (true) {

@@ -156,6 +156,10 @@ public final class Session implements AutoCloseable {
 
     /** The connection beneath the driver, after any decryption. The driver offers no other way to read part of a message. */
     public PGStream wire() throws SQLException {
+        return wireOf(connection);
+    }
+
+    public static PGStream wireOf(Connection connection) throws SQLException {
         try {
             Field field = QueryExecutorBase.class.getDeclaredField("pgStream");
             field.setAccessible(true);

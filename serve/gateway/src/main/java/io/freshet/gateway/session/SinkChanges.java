@@ -19,7 +19,7 @@ record SinkChanges(Session session) {
         if (bound instanceof Bound.StartSink start
                 && start.adopts()
                 && !session.transactions.current().isSingleStatement()) {
-            // No rollback could undo it in the target.
+            // The rows that it has found would be out of date by the commit.
             throw new SqlException(
                     SqlState.ACTIVE_SQL_TRANSACTION, "ALTER SINK ... ADOPT cannot run inside a transaction block");
         }

@@ -87,6 +87,19 @@ record ChangeStatements(TargetTable table, WrittenKeys keys) {
                 .toList();
     }
 
+    /** Those of some rows that find, or that don't find, one of the table's rows which others of the same pattern find. */
+    Rows sharing(Rows rows, Rows others, boolean shares, Operation operation, long count) {
+        String found = "SELECT t.tableoid, t.ctid FROM " + table.quoted() + " t, (" + others.given() + ") given WHERE "
+                + match(others.group());
+        return new Rows(
+                new Group(operation, rows.group().nullKeys()),
+                "SELECT * FROM (%s) given WHERE %s EXISTS (SELECT FROM %s t JOIN (%s) found(part, place) ON (found.part, found.place) = (t.tableoid, t.ctid) WHERE %s)"
+                        .formatted(rows.given(), shares ? "" : "NOT", table.quoted(), found, match(rows.group())),
+                Stream.concat(rows.parameters().stream(), others.parameters().stream())
+                        .toList(),
+                count);
+    }
+
     /** It ends in a WHERE. */
     private String change(Group group, String given) {
         List<Column> columns = table.columns();
@@ -106,7 +119,9 @@ record ChangeStatements(TargetTable table, WrittenKeys keys) {
         return table.key().stream()
                 .flatMap(column -> table.keyIndex().lookups(column).stream()
                         .map(form -> form.apply("t." + column.name())
-                                + (group.nullKeys().contains(column) ? " IS NULL" : " = " + form.apply(value(column)))))
+                                + (group.nullKeys().contains(column)
+                                        ? " IS NULL"
+                                        : " " + column.equality() + " " + form.apply(value(column)))))
                 .collect(joining(" AND "));
     }
 

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one transaction's changes in pieces, as arrays. A small transaction's take one round trip. If the table must be
- * {@linkplain TargetTable#isWrittenAtOnce written at once}, the pieces of a big one wait in the staging table.
+ * {@linkplain TargetTable#isWrittenAtOnce written at once}, or may pair a delete with a later insert, the pieces of a big one wait in the
+ * staging table.
  */
 final class ChangeWriter {
     private static final int MOST_ROWS = 5000;
@@ -40,6 +41,7 @@ final class ChangeWriter {
     private final ChangeStatements statements;
     private final TargetTable table;
     private final List<Column> key;
+    private final boolean mayEquateKeys;
     private final List<ValueType> types;
     private final Map<Group, List<Texts>> groups = new LinkedHashMap<>();
     private final Map<Group, Part> staged = new LinkedHashMap<>();
@@ -47,12 +49,14 @@ final class ChangeWriter {
     private Digest gained = Digest.NONE;
     private int rows;
     private long characters;
+    private boolean hasDeletes;
 
     ChangeWriter(TableSession session, TargetTable table, List<ValueType> types, Write progress) {
         this.session = session;
         this.statements = new ChangeStatements(table, session.keys());
         this.table = table;
         this.key = table.key();
+        this.mayEquateKeys = table.mayEquateKeys();
         this.types = types;
         this.progress = progress;
     }
@@ -66,25 +70,26 @@ final class ChangeWriter {
                 characters += text.length();
             }
         }
-        List<Column> nullKeys = operation == Operation.INSERT && !table.layout().hasRules()
+        hasDeletes |= operation == Operation.DELETE;
+        List<Column> nullKeys = operation == Operation.INSERT && !table.layout().hasRules() && !mayPair()
                 ? List.of()
                 : key.stream().filter(column -> row.isNull(column.place())).toList();
         groups.computeIfAbsent(new Group(operation, nullKeys), _ -> new ArrayList<>())
                 .add(new Texts(texts));
         if (++rows == MOST_ROWS || characters > MOST_CHARACTERS) {
-            send(table.isWrittenAtOnce() ? staging(takePiece()) : changing(takePiece()));
+            send(table.isWrittenAtOnce() || mayPair() ? staging(takePiece()) : changing(takePiece()));
         }
     }
 
     /** Sends the rest, and adds all to the table's digest. */
     void finish(ViewVersion version) throws SQLException, TargetException {
         if (staged.isEmpty()) {
-            send(changing(takePiece()));
+            send(changing(paired(takePiece())));
         } else {
             send(staging(takePiece()));
             var _ = session.patiently(() -> {
                 session.connection().execute("ANALYZE " + session.staging().quoted());
-                send(changing(stagedRows()));
+                send(changing(paired(stagedRows())));
                 return true;
             });
             session.staging().drop();
@@ -106,6 +111,49 @@ final class ChangeWriter {
         rows = 0;
         characters = 0;
         return piece;
+    }
+
+    /** All deletes come first. */
+    private boolean mayPair() {
+        return mayEquateKeys && hasDeletes;
+    }
+
+    /**
+     * Makes an update of each delete and insert that the table takes for one key, which only the server can tell. The delete would take
+     * the user's own columns with it, and whatever refers to the row.
+     */
+    private List<Rows> paired(List<Rows> all) throws SQLException {
+        if (!mayPair()) {
+            return all;
+        }
+        List<Rows> result = new ArrayList<>(all);
+        for (Rows inserts : all) {
+            Group partners = new Group(Operation.DELETE, inserts.group().nullKeys());
+            Rows deletes = all.stream()
+                    .filter(each -> each.group().equals(partners))
+                    .findFirst()
+                    .orElse(null);
+            long pairs = inserts.group().operation() == Operation.INSERT && deletes != null
+                    ? countOf(statements.sharing(inserts, deletes, true, Operation.UPDATE, 0))
+                    : 0;
+            if (deletes != null && pairs > 0) {
+                result.removeIf(
+                        each -> each.group().equals(partners) || each.group().equals(inserts.group()));
+                result.add(statements.sharing(deletes, inserts, false, Operation.DELETE, deletes.count() - pairs));
+                result.add(statements.sharing(inserts, deletes, true, Operation.UPDATE, pairs));
+                result.add(statements.sharing(inserts, deletes, false, Operation.INSERT, inserts.count() - pairs));
+            }
+        }
+        return result.stream().filter(each -> each.count() > 0).sorted(ORDER).toList();
+    }
+
+    private long countOf(Rows some) throws SQLException {
+        return session.connection()
+                .query(
+                        "SELECT count(*) FROM (" + some.given() + ") given",
+                        row -> row.getLong(1),
+                        some.parameters().toArray())
+                .getFirst();
     }
 
     private List<Write> changing(List<Rows> piece) {

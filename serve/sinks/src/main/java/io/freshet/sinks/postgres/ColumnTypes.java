@@ -61,6 +61,21 @@ final class ColumnTypes {
                 || !scalar.currency().equals(TypeDetail.Currency.C);
     }
 
+    /** Whether the sink tells keys of this type apart by their bytes. */
+    static boolean isComparedAsText(SqlType type) {
+        return type.hasUniqueEncoding()
+                || isKeptAsText(type)
+                || !type.collation().deterministic();
+    }
+
+    /** Whether a column may take two values of this type for equal that the sink doesn't. */
+    static boolean mayEquate(Attribute column, SqlType type) {
+        return !column.isDeterministic()
+                || (!STRINGS.contains(column.bare())
+                        && !column.isEnum()
+                        && (isKeptAsText(type) || !type.collation().deterministic()));
+    }
+
     /** Whether a column stores each value of this type exactly, or refuses it. One that rounds would differ from the view in silence. */
     static boolean holds(Attribute column, SqlType type) {
         // A type of the database's own is taken for the source's, under whatever name.

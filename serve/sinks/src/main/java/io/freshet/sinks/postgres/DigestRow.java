@@ -18,7 +18,7 @@ import java.util.Optional;
 final class DigestRow {
     static final String TABLE = "freshet_digests";
 
-    /** Only holders of cluster version 6 use {@code writer_sum}, and they do without it where it is null. */
+    /** Nothing reads {@code writer_sum} any more, but holders of cluster version 7 name it in their writes. */
     private static final String COLUMNS = """
             moment int8 NOT NULL, key_columns text[] NOT NULL, columns text[] NOT NULL, types text[] NOT NULL, view_types text[] NOT NULL,
             row_count int8 NOT NULL, key_sum numeric NOT NULL, value_sum numeric NOT NULL, column_sums numeric[] NOT NULL, column_ids int8[] NOT NULL,
@@ -142,9 +142,9 @@ final class DigestRow {
         var _ = connection.query(
                 "INSERT INTO " + table() + """
                  VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?::numeric[], ?::int8[]) ON CONFLICT (table_name) DO UPDATE
-                SET (moment, key_columns, columns, types, view_types, row_count, key_sum, value_sum, column_sums, column_ids, writer_sum) = (excluded.moment, excluded.key_columns,
+                SET (moment, key_columns, columns, types, view_types, row_count, key_sum, value_sum, column_sums, column_ids) = (excluded.moment, excluded.key_columns,
                     excluded.columns, excluded.types, excluded.view_types, excluded.row_count, excluded.key_sum, excluded.value_sum,
-                          excluded.column_sums, excluded.column_ids, NULL) RETURNING 1""",
+                          excluded.column_sums, excluded.column_ids) RETURNING 1""",
                 _ -> true,
                 name,
                 moment,
@@ -163,8 +163,8 @@ final class DigestRow {
         Write write = new Write(
                 "UPDATE " + table()
                         + " SET moment = ?, row_count = row_count + ?, key_sum = key_sum + ?, value_sum = value_sum + ?,"
-                        + " column_sums = ARRAY(SELECT had + coalesce(more, 0) FROM unnest(column_sums, ?::numeric[]) sums(had, more)),"
-                        + " writer_sum = NULL WHERE table_name = ?",
+                        + " column_sums = ARRAY(SELECT had + coalesce(more, 0) FROM unnest(column_sums, ?::numeric[]) sums(had, more))"
+                        + " WHERE table_name = ?",
                 List.of(version.moment(), gained.rows(), gained.keys(), gained.values(), gained.columnsAsText(), name),
                 1);
         if (!connection.write(write)) {

@@ -1,13 +1,13 @@
 package io.freshet.sinks.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
 
 import io.freshet.core.Hashing;
 import io.freshet.sinks.postgres.TableLayout.Index;
 import io.freshet.sinks.postgres.TargetTable.Column;
 import io.freshet.sinks.run.SinkColumns;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,18 +24,19 @@ record KeyIndex(TargetTable table) {
     /** That of an index that a sink has made. */
     private static final String PREFIX = "freshet_key_";
 
-    /** A holder of an earlier version would take an index of hashes for that of another key. */
-
     /** A B-tree's entry may have 2,704 bytes, and its header is smaller than a row's. */
     private static final int LONGEST_KEY_BYTES = 2700;
 
-    /** Each type's function with a seed. Those of other types are alike for some values whatever the seed, as for 1 and -1. */
-    private static final Map<String, String> HASH_FUNCTIONS = Map.of(
-            "text", "hashtextextended",
-            "character varying", "hashtextextended",
-            "bpchar", "hashbpcharextended",
-            "text[]", "hash_array_extended",
-            "character varying[]", "hash_array_extended");
+    /** Each type's function with a seed. */
+    private static final Map<String, String> HASH_FUNCTIONS =
+            Map.of("text", "hashtextextended", "character varying", "hashtextextended", "bpchar", "hashbpcharextended");
+
+    /** Other arrays' hashes are alike for some values whatever the seed, as for 1 and -1. So those are hashed only if they are long. */
+    private static final Set<String> WELL_HASHED_ARRAYS = Set.of("text[]", "character varying[]");
+
+    /** These have no hash function. */
+    private static final Set<String> UNHASHED_ARRAYS =
+            Set.of("money[]", "bit[]", "bit varying[]", "tsvector[]", "tsquery[]");
 
     /** The indexes that a sink with another key has made. */
     static List<Index> formerIn(TableLayout layout, SinkColumns view) {
@@ -88,21 +89,32 @@ record KeyIndex(TargetTable table) {
         for (Index index : all().toList()) {
             connection.execute("DROP INDEX " + TargetTable.quoted(table.layout().schema(), index.name()));
         }
-        String entries = table.key().stream()
-                .flatMap(column -> hashesOf(column).isEmpty()
-                        ? Stream.of(column.name())
-                        : hashesOf(column).stream().map(hash -> hash.apply(column.name())))
-                .collect(joining(", "));
+        List<String> entries = new ArrayList<>();
+        for (Column column : table.key()) {
+            if (isToBeHashed(column, rows, connection)) {
+                hashesOf(column).forEach(hash -> entries.add(hash.apply(column.name())));
+            } else {
+                entries.add(column.name());
+            }
+        }
         // A hash index lets readers look up a long key, but has only one column.
         String forReaders = table.key().size() == 1
                 ? "; CREATE INDEX ON " + table.quoted() + " USING hash (" + columns() + ")"
                 : "";
-        return Optional.of(definition(newName(hashedPrefix(table.view())), entries) + forReaders);
+        return Optional.of(definition(newName(hashedPrefix(table.view())), String.join(", ", entries)) + forReaders);
     }
 
     /** What the table's owner could run. */
     String suggestion() {
         return definition("", columns());
+    }
+
+    private boolean isToBeHashed(Column column, String rows, TargetConnection connection) throws SQLException {
+        return !hashesOf(column).isEmpty()
+                && (!column.type().endsWith("[]")
+                        || WELL_HASHED_ARRAYS.contains(column.type())
+                        || connection.hasRows(rows + " WHERE pg_column_size(ROW(" + column.name() + ")) > "
+                                + LONGEST_KEY_BYTES / table.key().size()));
     }
 
     private String definition(String name, String entries) {
@@ -118,11 +130,14 @@ record KeyIndex(TargetTable table) {
     }
 
     /** None if the index must have the value itself. Two seeds give 128 bits: no immutable function turns a text into bytes for SHA-256. */
-    private static List<UnaryOperator<String>> hashesOf(Column column) {
+    private List<UnaryOperator<String>> hashesOf(Column column) {
         if (column.type().equals("bytea")) {
             return List.of(value -> "sha256(" + value + ")");
         }
-        String function = HASH_FUNCTIONS.get(column.type());
+        boolean isHashedArray = column.type().endsWith("[]")
+                && table.attributeOf(column).isBuiltIn()
+                && !UNHASHED_ARRAYS.contains(column.type());
+        String function = isHashedArray ? "hash_array_extended" : HASH_FUNCTIONS.get(column.type());
         return function == null
                 ? List.of()
                 : List.of(value -> function + "(" + value + ", 0)", value -> function + "(" + value + ", 1)");

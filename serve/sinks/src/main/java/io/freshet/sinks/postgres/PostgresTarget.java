@@ -13,6 +13,7 @@ import io.freshet.expr.Datum;
 import io.freshet.expr.function.Identifiers;
 import io.freshet.expr.value.ValueType;
 import io.freshet.plan.ColumnDef;
+import io.freshet.postgres.server.AddressWatch;
 import io.freshet.postgres.server.Urls;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.sinks.run.Holder;
@@ -27,13 +28,12 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to a sink's table. */
 public final class PostgresTarget implements Target {
     private static final int MAX_NAME_BYTES = 63;
+    private static final List<String> RESERVED = List.of(ProgressRow.TABLE, DigestRow.TABLE, Adoption.TABLE);
 
     /** A table that this connection has claimed. */
     private record Claimed(TableSession session, TargetTable table, Holder holder, Permit permit) {}
@@ -54,13 +54,12 @@ public final class PostgresTarget implements Target {
     private volatile boolean isClosed;
     private @Nullable Claimed claimed;
     private volatile @Nullable TableAudit audit;
+    private volatile @Nullable AddressWatch addressWatch;
+    private volatile boolean hasMoved;
     private long stagedRows;
 
     /** One that the last load has left. The table has no frontier until another load finds none. */
     private volatile @Nullable StrayRow stray;
-
-    /** Whether the claim was made at a cluster version that has the {@link TableGuard}. */
-    private boolean guards;
 
     public PostgresTarget(SinkDef.Table destination, SinkColumns columns, ClusterConfig config, Duration patience) {
         this.destination = destination;
@@ -70,9 +69,7 @@ public final class PostgresTarget implements Target {
                 .toList();
         this.isComparedAsText = columns.all().stream()
                 .map(ColumnDef::type)
-                .map(type -> type.hasUniqueEncoding()
-                        || ColumnTypes.isKeptAsText(type)
-                        || !type.collation().deterministic())
+                .map(ColumnTypes::isComparedAsText)
                 .toList();
         this.config = config;
         this.patience = patience;
@@ -87,12 +84,12 @@ public final class PostgresTarget implements Target {
             parts = List.of(table);
         }
         if (parts.size() > 2
-                || Stream.of(ProgressRow.TABLE, DigestRow.TABLE).anyMatch(parts.getLast()::equals)
+                || RESERVED.contains(parts.getLast())
                 || parts.stream().anyMatch(part -> part.isEmpty() || part.getBytes(UTF_8).length > MAX_NAME_BYTES)) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER_VALUE,
                     "\"table\" must be name or schema.name, each of 1 to " + MAX_NAME_BYTES + " bytes, and not "
-                            + ProgressRow.TABLE + " or " + DigestRow.TABLE);
+                            + String.join(" or ", RESERVED));
         }
         return new SinkDef.Table(
                 Urls.parse("url", url, config), parts.size() == 2 ? parts.getFirst() : null, parts.getLast());
@@ -100,6 +97,15 @@ public final class PostgresTarget implements Target {
 
     @Override
     public Inspection prepare(Holder holder) throws TargetException {
+        return inspect(holder, false);
+    }
+
+    @Override
+    public Inspection prepareAdoption(Holder holder) throws TargetException {
+        return inspect(holder, true);
+    }
+
+    private Inspection inspect(Holder holder, boolean adopts) throws TargetException {
         return attempt(() -> {
             TableSession session = open(TableSession.NAME);
             ProgressRow.Contents found = session.progress().read().orElse(ProgressRow.Contents.NONE);
@@ -107,9 +113,14 @@ public final class PostgresTarget implements Target {
             List<SinkDef.Destination> relatives = Relatives.of(session, destination);
             if (layout.isPresent()) {
                 layout.get().requireNoRulesBesideOwnKey();
-                TargetTable table = TableSurvey.of(session, layout.get(), found, holder, columns)
-                        .table();
-                if (found.isOfThisTable() && (found.holder() == null || !holder.continues(found.holder()))) {
+                layout.get().requireUsable();
+                TargetTable table = adopts
+                        ? TargetTable.of(
+                                TableAdapter.of(session, layout.get(), columns).adapt(), columns)
+                        : TableSurvey.of(session, layout.get(), found, holder, columns, true)
+                                .table();
+                if ((adopts || found.isOfThisTable())
+                        && (found.holder() == null || !holder.continues(found.holder()))) {
                     table.requireNoFormerKey();
                 }
                 // Only a claim adapts the table: the statement may yet be undone.
@@ -130,18 +141,10 @@ public final class PostgresTarget implements Target {
     }
 
     @Override
-    public void adopt(Consumer<Holder> requireEnded) throws TargetException {
+    public void noteAdoption(long epoch) throws TargetException {
         var _ = attempt(() -> {
-            TableSession session = open(TableSession.NAME);
-            requireNotes(session);
-            ProgressRow.Contents found = session.progress().lock().orElseThrow(ProgressRow::moved);
-            Optional.ofNullable(found.holder()).ifPresent(requireEnded);
-            TableLayout layout = requireTable(session);
-            return session.patiently(() -> {
-                TableSurvey.adopt(session, layout, found, columns);
-                session.connection().commit();
-                return true;
-            });
+            new Adoption(open(TableSession.NAME), columns).note(epoch);
+            return true;
         });
     }
 
@@ -172,12 +175,10 @@ public final class PostgresTarget implements Target {
     }
 
     private Granted grant(TableSession session, Holder holder, Permit permit) throws SQLException, TargetException {
-        TableLayout layout = requireTable(session);
+        TableSurvey survey = surveyForClaim(session, holder, permit);
         ProgressRow.Contents found = session.progress().read().orElseThrow(ProgressRow::moved);
-        TableSurvey survey = TableSurvey.of(session, layout, found, holder, columns);
         boolean isShown = survey.shown() != null;
         boolean ownsRows = isShown || survey.hasRows();
-        guards = TableGuard.isDue();
         // An empty table gets its guard with its rows.
         TargetTable table = ownsRows ? guarded(session, survey.table(), survey.writtenKey()) : survey.table();
         Staged begun = found.holder() != null && holder.continues(found.holder()) ? found.staged() : null;
@@ -187,6 +188,7 @@ public final class PostgresTarget implements Target {
         if (staged == null) {
             session.staging().drop();
         }
+        watchAddress(session);
         session.connection().commit(permit);
         stagedRows = staged == null ? 0 : staged.rows();
         keep(new Claimed(session, table, holder, permit));
@@ -196,10 +198,49 @@ public final class PostgresTarget implements Target {
                 table.keyIndex().enforcesKey() || !table.keyIndex().exists());
     }
 
+    private TableSurvey surveyForClaim(TableSession session, Holder holder, Permit permit)
+            throws SQLException, TargetException {
+        TableLayout layout = requireTable(session);
+        layout.requireUsable();
+        ProgressRow.Contents found = session.progress().read().orElseThrow(ProgressRow::moved);
+        Adoption adoption = new Adoption(session, columns);
+        boolean adopts = adoption.awaits(holder);
+        if ((adopts || found.isOfThisTable())
+                && TableAdapter.of(session, layout, columns).retypes()) {
+            OlderReaders.outlast(session, found, permit);
+        }
+        if (adopts && session.patiently(() -> adoption.take(layout))) {
+            var _ = session.patiently(() -> {
+                TableSurvey.adopt(session, layout, found, columns);
+                return true;
+            });
+            return TableSurvey.of(
+                    session,
+                    session.layout().orElseThrow(ProgressRow::moved),
+                    session.progress().read().orElseThrow(ProgressRow::moved),
+                    holder,
+                    columns,
+                    false);
+        }
+        return TableSurvey.of(session, layout, found, holder, columns, true);
+    }
+
+    private void watchAddress(TableSession session) throws SQLException {
+        AddressWatch watch = session.connection()
+                .watchAddress(
+                        destination.server(),
+                        () -> new TargetConnection(destination.server(), config, TableSession.NAME, patience),
+                        () -> hasMoved = true);
+        addressWatch = watch;
+        if (isClosed) {
+            watch.close();
+        }
+    }
+
     /** The table as it is with its guard. */
     private TargetTable guarded(TableSession session, TargetTable table, List<String> writtenKey)
             throws SQLException, TargetException {
-        if (!guards || !session.guard().install(table, writtenKey)) {
+        if (!session.guard().install(table, writtenKey)) {
             return table;
         }
         // Whoever else had altered it would pass unseen with the new fingerprint.
@@ -260,9 +301,7 @@ public final class PostgresTarget implements Target {
         Digest staged = session.staging().digest(survey.table(), stagedRows);
         TargetTable table = survey.table();
         session.progress().run(session.progress().advance(version, claim.table().layout()));
-        if (guards) {
-            var _ = session.guard().install(table, TargetTable.keyNames(columns));
-        }
+        var _ = session.guard().install(table, TargetTable.keyNames(columns));
         stray = session.staging()
                 .publish(survey, session.keys().has(Digest.hashOf(survey.writtenKey())), staged)
                 .orElse(null);
@@ -296,17 +335,18 @@ public final class PostgresTarget implements Target {
                 session.layout().orElseThrow(ProgressRow::moved),
                 session.progress().read().orElseThrow(ProgressRow::moved),
                 claim.holder(),
-                columns);
+                columns,
+                false);
     }
 
     @Override
     public void verify(boolean isLoaded) throws TargetException {
         Claimed claim = Check.notNull(claimed, "a claim");
         var _ = attempt(() -> {
-            claim.session().progress().verify(claim.table().layout(), false);
-            if (guards != TableGuard.isDue()) {
-                throw new TargetException(TargetException.Kind.MOVED, "the table is due to get its trigger");
+            if (hasMoved) {
+                throw new TargetException(TargetException.Kind.MOVED, "its address has come to lead to another server");
             }
+            claim.session().progress().verify(claim.table().layout(), false);
             StrayRow left = stray;
             if (left != null && !left.isStillIn(claim.table(), claim.session().connection())) {
                 throw TableAudit.changedByOthers();
@@ -334,6 +374,7 @@ public final class PostgresTarget implements Target {
     @Override
     public void close() {
         isClosed = true;
+        Optional.ofNullable(addressWatch).ifPresent(AddressWatch::close);
         Optional.ofNullable(audit).ifPresent(TableAudit::close);
         TargetConnection open = connection;
         if (open != null) {

@@ -224,8 +224,8 @@ final class StagingTable {
     /** Arrays compare nulls as equal and, unlike IS NOT DISTINCT FROM, can be hashed. */
     private static String sameKey(Column column) {
         return (column.notNull()
-                        ? "t.%1$s = s.%1$s"
+                        ? "t.%1$s %2$s s.%1$s"
                         : "ARRAY[t.%1$s] = ARRAY[s.%1$s] AND (t.%1$s IS NULL) = (s.%1$s IS NULL)")
-                .formatted(column.name());
+                .formatted(column.name(), column.equality());
     }
 }

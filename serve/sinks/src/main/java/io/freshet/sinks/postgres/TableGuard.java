@@ -3,7 +3,6 @@ package io.freshet.sinks.postgres;
 import static io.freshet.sinks.postgres.TargetTable.list;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.freshet.core.ClusterVersion;
 import io.freshet.core.Hashing;
 import io.freshet.postgres.server.Session;
 import java.sql.SQLException;
@@ -18,14 +17,13 @@ final class TableGuard {
     /** The name of the trigger for rows, and how the other's and the function's begin. */
     static final String NAME = "freshet_guard";
 
-    /** It would refuse a holder of an earlier version. */
-    private static final int SINCE_VERSION = 7;
+    private static final String SYSTEM = "(SELECT system_identifier FROM pg_catalog.pg_control_system())";
 
     /** Names the table that a transaction writes as its sink. */
     private static final String SETTING = "freshet.sink";
 
     /**
-     * It does nothing on a table that has been renamed, or on a copy of the table that a dump has made: that may be a subscriber's.
+     * It does nothing on a table that has been renamed, or on a copy that a dump or {@code pg_createsubscriber} has made: that may be a subscriber's.
      * Nor does it once a record or a column is gone, which the sink notices in any case.
      */
     @SuppressWarnings("InlineFormatString") // A whole function reads better by itself.
@@ -35,10 +33,12 @@ final class TableGuard {
                 IF to_regclass(%2$s) IS DISTINCT FROM %3$d::oid
                         OR TG_RELID <> %3$d::oid AND %3$d::oid NOT IN (SELECT relid FROM pg_partition_ancestors(TG_RELID)) THEN
                     RETURN NULL;
+                ELSIF TG_OP = 'UPDATE' AND record_image_eq(ROW(%6$s), ROW(%7$s)) THEN
+                    RETURN NULL;
+                ELSIF %11$s THEN
+                    RETURN NULL;
                 ELSIF TG_OP = 'TRUNCATE' THEN
                     UPDATE %4$s SET frontier = NULL WHERE table_name = %5$s;
-                    RETURN NULL;
-                ELSIF TG_OP = 'UPDATE' AND record_image_eq(ROW(%6$s), ROW(%7$s)) THEN
                     RETURN NULL;
                 ELSIF current_setting('%8$s', true) <> '' THEN
                     RAISE insufficient_privilege USING MESSAGE =
@@ -89,10 +89,6 @@ final class TableGuard {
         this.session = session;
         this.connection = session.connection();
         this.table = session.quoted();
-    }
-
-    static boolean isDue() {
-        return ClusterVersion.spoken() >= SINCE_VERSION;
     }
 
     /** The statement that lets a transaction write this table. */
@@ -175,12 +171,23 @@ final class TableGuard {
                 SETTING,
                 session.keys()
                         .wouldHave(Digest.hashOf(key.stream().map(column -> "OLD." + Session.identifier(column)))),
-                Session.literal(function));
+                Session.literal(function),
+                isAnotherCluster());
         if (connection
                 .query("SELECT FROM pg_proc WHERE oid = to_regprocedure(?) AND prosrc = ?", _ -> true, function, body)
                 .isEmpty()) {
             define(function, body);
         }
+    }
+
+    /** The condition that this is not the server's cluster, if the role may ask. A physical copy has the same oids. */
+    private String isAnotherCluster() throws SQLException {
+        return connection.holds("has_function_privilege('pg_catalog.pg_control_system()', 'EXECUTE')")
+                ? SYSTEM + " <> "
+                        + connection
+                                .query("SELECT " + SYSTEM, row -> row.getLong(1))
+                                .getFirst()
+                : "false";
     }
 
     /** It runs as the sink's role, since those who write the table need no right to the sink's records. */

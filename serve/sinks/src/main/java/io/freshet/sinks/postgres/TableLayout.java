@@ -64,6 +64,8 @@ record TableLayout(
      * @param isBuiltIn whether that type comes with PostgreSQL
      * @param needsValue whether an insert that leaves it out is refused
      * @param isAlwaysIdentity whether it is an identity that no update may set
+     * @param equality the operator by which an index compares its values. An extension's may be outside the search path.
+     * @param isDeterministic whether its collation, if it has one, tells all texts apart
      */
     record Attribute(
             long id,
@@ -75,7 +77,9 @@ record TableLayout(
             boolean notNull,
             boolean needsValue,
             boolean isGenerated,
-            boolean isAlwaysIdentity) {
+            boolean isAlwaysIdentity,
+            String equality,
+            boolean isDeterministic) {
         /** Whether that is the id of another column of the same table. */
         boolean isSiblingOf(long other) {
             return other != id && other >> Short.SIZE == id >> Short.SIZE;
@@ -153,7 +157,12 @@ record TableLayout(
                     FROM typed JOIN pg_type ON oid = type AND typtype = 'd')
                 SELECT attname, format_type(type, modifier), format_type(type, -1), typtype = 'e', typnamespace = 'pg_catalog'::regnamespace,
                     attnotnull, attnotnull AND NOT (atthasdef OR has_default) AND attidentity = '', attgenerated <> '', attidentity = 'a',
-                    (attrelid::int8 << 16) + attnum
+                    (attrelid::int8 << 16) + attnum,
+                    coalesce((SELECT format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname) FROM pg_opclass
+                        JOIN pg_am m ON m.oid = opcmethod JOIN pg_amop ON amopfamily = opcfamily JOIN pg_operator o ON o.oid = amopopr
+                        WHERE opcintype = type AND opcdefault AND amname = 'btree' AND (amoplefttype, amoprighttype, amopstrategy) = (type, type, 3)
+                            AND typnamespace <> 'pg_catalog'::regnamespace), '='),
+                    NOT EXISTS (SELECT FROM pg_collation c WHERE c.oid = attcollation AND NOT collisdeterministic)
                 FROM typed JOIN pg_type ON oid = type AND typtype <> 'd' JOIN pg_attribute USING (attnum)
                 WHERE attrelid = to_regclass(?) ORDER BY attnum""",
                 row -> new Attribute(
@@ -166,7 +175,9 @@ record TableLayout(
                         row.getBoolean(6),
                         row.getBoolean(7),
                         row.getBoolean(8),
-                        row.getBoolean(9)),
+                        row.getBoolean(9),
+                        row.getString(11),
+                        row.getBoolean(12)),
                 table,
                 table);
     }
@@ -222,7 +233,7 @@ record TableLayout(
             throw TargetException.refusal(
                     "the role needs SELECT, INSERT, UPDATE and DELETE on it, and CREATE on its schema");
         }
-        if (!mayBeGuarded && TableGuard.isDue()) {
+        if (!mayBeGuarded) {
             throw TargetException.refusal(
                     "the role needs TRIGGER on it and on each partition, to keep others from changing the view's columns");
         }

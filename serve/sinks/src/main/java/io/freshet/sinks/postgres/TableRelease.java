@@ -28,15 +28,14 @@ public final class TableRelease {
     /** Removes the guard of a sink that has been dropped, unless another has claimed the table. */
     public static void leave(SinkDef.Table table, Holder dropped, ClusterConfig config, Duration patience)
             throws TargetException {
-        var _ = TableGuard.isDue()
-                && inSession(table, config, patience, session -> {
-                    if (isNoOthers(session.progress().read(), dropped)
-                            && isNoOthers(session.progress().lock(), dropped)) {
-                        session.guard().remove();
-                        session.connection().commit();
-                    }
-                    return true;
-                });
+        var _ = inSession(table, config, patience, session -> {
+            if (isNoOthers(session.progress().read(), dropped)
+                    && isNoOthers(session.progress().lock(), dropped)) {
+                session.guard().remove();
+                session.connection().commit();
+            }
+            return true;
+        });
     }
 
     /** The progress may have been deleted, and a release then stores no sink. */

@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.joining;
 
 import io.freshet.catalog.ServerUrl;
 import io.freshet.core.SqlState;
+import io.freshet.postgres.server.AddressWatch;
+import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Urls;
 import io.freshet.runtime.config.ClusterConfig;
@@ -79,6 +81,9 @@ final class TargetConnection {
     private static final int OLDEST_VERSION = 15;
     private static final String EXCLUSION_VIOLATION = "23P01";
 
+    /** A login costs the server a process, and it may have many sinks. */
+    private static final Duration ADDRESS_PERIOD = Duration.ofSeconds(5);
+
     private record Setting(String name, String value) {}
 
     /** Reads the row that a result stands on. */
@@ -142,6 +147,24 @@ final class TargetConnection {
 
     boolean isPooled() {
         return isPooled;
+    }
+
+    /**
+     * Tells when the server's name has come to lead to another primary. A session that only reads would never notice.
+     *
+     * @param connector makes another such session
+     */
+    AddressWatch watchAddress(ServerUrl server, TableAudit.Connector connector, Runnable onMoved) throws SQLException {
+        long run = query("SELECT " + Session.STARTED_AT, row -> row.getLong(1)).getFirst();
+        AddressWatch.Login login = () -> {
+            TargetConnection other = connector.connect();
+            try {
+                return other.holds("NOT pg_is_in_recovery() AND " + Session.STARTED_AT + " <> " + run);
+            } finally {
+                other.close(false);
+            }
+        };
+        return new AddressWatch(server, Session.wireOf(connection), ADDRESS_PERIOD, login, _ -> onMoved.run());
     }
 
     static TargetException failure(SQLException e) {

@@ -26,8 +26,10 @@ record TargetTable(TableLayout layout, SinkColumns view, List<Column> columns) {
      * @param name as SQL
      * @param type as SQL, without a modifier or a domain
      * @param exactType that in which a value has the text that the column must give back. A cast to it never cuts one.
+     * @param equality as {@link Attribute#equality}
      */
-    record Column(int place, String name, String type, String exactType, boolean isKey, boolean notNull) {}
+    record Column(
+            int place, String name, String type, String exactType, String equality, boolean isKey, boolean notNull) {}
 
     /** The search path decides only where a table is first looked for, or made. */
     static String schemaOf(SinkDef.Table table, TargetConnection connection) throws SQLException, TargetException {
@@ -72,6 +74,7 @@ record TargetTable(TableLayout layout, SinkColumns view, List<Column> columns) {
                     column,
                     match.bare(),
                     ColumnTypes.exactFor(match, wanted.type()),
+                    match.equality(),
                     view.key().contains(columns.size()),
                     match.notNull()));
         }
@@ -136,6 +139,13 @@ record TargetTable(TableLayout layout, SinkColumns view, List<Column> columns) {
      */
     boolean isWrittenAtOnce() {
         return layout.isReferredTo() && !layout.hasRules();
+    }
+
+    /** Whether it may take two keys for one that the sink tells apart, as {@code citext} does. */
+    boolean mayEquateKeys() {
+        return key().stream()
+                .anyMatch(column -> ColumnTypes.mayEquate(
+                        attributeOf(column), view.all().get(column.place()).type()));
     }
 
     /** Whether it may store something else than it is given. */

@@ -42,16 +42,22 @@ public record SinkAdmin(Env env, Targets targets, Endings endings) {
     /** The sink with an epoch that outranks whoever has written its target. */
     public SinkDef start(Bound.StartSink start, Catalog catalog) {
         SinkDef sink = start.sink();
-        if (start.adopts()) {
-            var _ = ask(sink, start.view(), target -> {
-                target.adopt(last -> requireEnded(last, sink, catalog));
-                return true;
-            });
+        if (!start.adopts()) {
+            return started(sink, inspect(sink, start.view()), catalog);
         }
-        return started(sink, inspect(sink, start.view()), catalog);
+        Holder holder = Holder.of(env.config(), sink, 0);
+        SinkDef plain = started(sink, ask(sink, start.view(), target -> target.prepareAdoption(holder)), catalog);
+        SinkDef adopting = plain.with(plain.destination(), plain.epoch() + 1);
+        return ask(adopting, start.view(), target -> {
+            target.noteAdoption(adopting.epoch());
+            return adopting;
+        });
     }
 
-    /** The clock orders it after a sink that was started but has yet to claim the target. */
+    /**
+     * The clock orders it after a sink that was started but has yet to claim the target. Its epoch is even, and an adoption's is odd, so it
+     * never gets that of an adoption that has failed.
+     */
     private SinkDef started(SinkDef sink, Target.Inspection found, Catalog catalog) {
         Holder last = found.last();
         if (last != null) {
@@ -63,7 +69,8 @@ public record SinkAdmin(Env env, Targets targets, Endings endings) {
                 throw refusal(sink, TargetException.tiedTo(relative));
             }
         }
-        return sink.with(found.destination(), Math.max(env.wallMicros(), last == null ? 1 : last.epoch() + 1));
+        long least = Math.max(env.wallMicros(), last == null ? 1 : last.epoch() + 1);
+        return sink.with(found.destination(), least + least % 2);
     }
 
     private void requireEnded(Holder last, SinkDef successor, Catalog catalog) {

@@ -49,7 +49,9 @@ final class SinkSession implements ViewIntake.Listener {
     private boolean isCalling;
     private boolean isVerifying;
     private boolean wasSlow;
+    /** Whether the last write would have failed with the first patience. */
     private boolean wasWriteSlow;
+
     private long calledAt;
     private long verifiedAt;
     private long storedAt;
@@ -236,7 +238,7 @@ final class SinkSession implements ViewIntake.Listener {
 
     private void onStored(ViewVersion version) {
         stored = version;
-        wasWriteSlow = wasSlow;
+        wasWriteSlow = env.loop().nanoTime() - calledAt >= SinkEnv.PATIENCE.toNanos();
         storedAt = env.loop().nanoTime();
     }
 

@@ -8,7 +8,6 @@ import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowReader;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,13 +50,18 @@ public interface Target extends AutoCloseable {
     /** Checks that the target can take the view, and makes it if it is missing. It refuses one that holds data which no sink wrote. */
     Inspection prepare(Holder holder) throws TargetException;
 
-    /**
-     * Records all that the target holds as written by sinks, so that the next load may overwrite and delete it.
-     *
-     * @param requireEnded sees whoever claimed it last, and throws if that one still runs
-     */
-    default void adopt(Consumer<Holder> requireEnded) throws TargetException {
-        throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "only a sink into PostgreSQL can adopt its target");
+    /** As {@link #prepare}, whoever wrote the target's data. */
+    default Inspection prepareAdoption(Holder holder) throws TargetException {
+        throw cannotAdopt();
+    }
+
+    /** Lets the first claim in this epoch overwrite and delete all that the target holds now. To any other it means nothing. */
+    default void noteAdoption(long epoch) throws TargetException {
+        throw cannotAdopt();
+    }
+
+    private static SqlException cannotAdopt() {
+        return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "only a sink into PostgreSQL can adopt its target");
     }
 
     /** Connects, and changes nothing. It loads the code that a claim will need. */

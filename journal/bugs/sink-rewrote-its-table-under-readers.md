@@ -1,0 +1,19 @@
+# A sink that changed a column's type showed readers an empty table
+
+Scripts: `wrong/sink-that-widens-a-column-shows-readers-an-empty-table` and `hang/migration-to-a-type-without-a-cast-stops-a-sinks-own-table`. Found by a model testing the sinks.
+
+**How it showed.** A `REPEATABLE READ` reader got a frontier and no rows. And a change to a type with no cast from the old one stopped the sink for good.
+
+**Cause.** `ALTER COLUMN TYPE` writes every row anew, under an id that older snapshots don't see. Its `USING` was a plain cast, whose failure was ignored.
+
+**Fix.** The sink first withdraws the frontier in a transaction of its own, and then waits for the snapshots that may still have it, with no lock on the table. Values that can't be cast are given up, since a load follows.
+
+| Not chosen | Why |
+| --- | --- |
+| Wait under the table's lock | The reader then waits for the sink. And a snapshot is taken before its statement waits for a lock, so there are always older ones. |
+| Add a column, fill it and drop the old one at once | Older snapshots get the new catalog with the old rows, and so nulls. |
+| The same, with the wait before the drop | Right for every reader, but the column moves to the end, and loses the user's indexes, grants and comments. |
+
+**Test.** `UsersRowsTest.aColumnChangesItsTypeOnlyOnceNoReaderHasTheFrontier`.
+
+**Cost.** A long transaction on the target delays the sink after such a migration.

@@ -1,0 +1,167 @@
+package io.freshet.e2e.sinks;
+
+import static io.freshet.e2e.sinks.SinkTrial.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.e2e.TestCluster;
+import io.freshet.servers.PostgresServer;
+import io.freshet.servers.Relay;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a sink's table has of its user's stays, and its readers get the rows of the frontier that they read. */
+class UsersRowsTest {
+    private static SinkTrial trial;
+    private static PostgresServer server;
+
+    @BeforeAll
+    static void start() throws SQLException {
+        server = PostgresServer.start("wal_level = logical");
+        trial = new SinkTrial(TestCluster.shared());
+        target(
+                "CREATE SCHEMA extensions; CREATE EXTENSION citext SCHEMA extensions",
+                "CREATE COLLATION blind (provider = icu, locale = 'und-u-ks-level2', deterministic = false)");
+    }
+
+    @AfterEach
+    void dropSinks() throws SQLException {
+        trial.dropSinks();
+    }
+
+    @AfterAll
+    static void stop() {
+        server.close();
+    }
+
+    private static List<String> target(String... statements) throws SQLException {
+        return SinkTrial.run(server.connect(), statements);
+    }
+
+    private static String sink(String name, String key) {
+        return "CREATE SINK %1$s FROM %1$s INTO POSTGRES (url '%2$s', table '%1$s', key (%3$s))"
+                .formatted(name, server.url("postgres"), key);
+    }
+
+    private static void awaitEqual(String name) throws Exception {
+        trial.awaitEqual(name, () -> target("SELECT to_json(r)::text FROM (SELECT k, v FROM " + name + ") r"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "cased | citext | extensions.citext | 9 | CREATE TABLE marks (v extensions.citext REFERENCES cased (v) ON DELETE CASCADE)",
+                "cased_many | citext | extensions.citext | 6000 | SELECT 1",
+                "cased_blind | text | text COLLATE blind | 9 | SELECT 1",
+                "cased_ruled | text | text COLLATE blind | 9 | CREATE RULE told AS ON UPDATE TO cased_ruled DO ALSO NOTIFY told"
+            })
+    void aKeyThatOnlyChangesItsSpellingIsUpdated(String name, String viewType, String type, int rows, String more)
+            throws Exception {
+        target("CREATE TABLE %s (k int, v %s UNIQUE, own int)".formatted(name, type), more);
+        trial.createView(name, rows);
+        trial.sql(
+                "CREATE OR REPLACE MATERIALIZED VIEW %1$s AS SELECT k, v::%2$s FROM orders.%1$s"
+                        .formatted(name, viewType),
+                sink(name, "v"));
+        awaitEqual(name);
+        target("UPDATE " + name + " SET own = k");
+        trial.sql("""
+                UPDATE orders.%1$s SET v = CASE k WHEN 1 THEN 'other' WHEN 2 THEN NULL WHEN 3 THEN v ELSE upper(v) END;
+                DELETE FROM orders.%1$s WHERE k = 4""".formatted(name));
+        awaitEqual(name);
+        trial.sql("UPDATE orders." + name + " SET v = lower(v) WHERE k = 5");
+        awaitEqual(name);
+        assertThat(target("SELECT k FROM " + name + " WHERE own IS DISTINCT FROM k ORDER BY 1"))
+                .containsExactly("1", "2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"routes, md5(n::text)::uuid", "chains, n * 2654435761"})
+    void aKeyMayHoldALongArray(String name, String element) throws Exception {
+        trial.createView(name, 2000);
+        trial.sql(
+                "CREATE OR REPLACE MATERIALIZED VIEW %1$s AS SELECT least(n, 2) AS k, array_agg(%2$s ORDER BY n) AS v FROM orders.%1$s t(n) GROUP BY 1"
+                        .formatted(name, element),
+                sink(name, "k, v"));
+        awaitEqual(name);
+        trial.sql("DELETE FROM orders." + name + " WHERE id = 7");
+        awaitEqual(name);
+    }
+
+    @Test
+    void anAdoptionThatFailsLeavesTheRowsTheUsers() throws Exception {
+        target("CREATE TABLE invoices AS SELECT k, 'precious' AS v FROM generate_series(1, 9) k");
+        trial.createView("invoices", 1);
+        trial.sql(sink("invoices", "k") + " STOPPED");
+        try (Connection user = server.connect()) {
+            user.createStatement().execute("BEGIN; LOCK invoices IN ROW EXCLUSIVE MODE");
+            trial.assertRefused("57014", "timeout", "SET statement_timeout = '2s'", "ALTER SINK invoices ADOPT");
+        }
+        server.await("NOT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'freshet sink')");
+        trial.assertRefused("55000", "rows that no sink wrote", "ALTER SINK invoices START");
+        trial.sql("ALTER SINK invoices ADOPT");
+        awaitEqual("invoices");
+
+        // Nor does one that succeeded count twice.
+        eventually(() ->
+                target(SinkTrial.forced("invoices", "TRUNCATE invoices; INSERT INTO invoices VALUES (1, 'precious')")
+                        + "; DELETE FROM freshet_progress WHERE table_name = 'invoices'"));
+        trial.awaitReason("invoices", "rows that no sink wrote");
+        assertThat(target("SELECT v FROM invoices")).containsExactly("precious");
+    }
+
+    @Test
+    void aColumnChangesItsTypeOnlyOnceNoReaderHasTheFrontier() throws Exception {
+        target("""
+                CREATE TABLE counted (k int PRIMARY KEY, v int); INSERT INTO counted VALUES (1, 1), (2, 2);
+                CREATE PUBLICATION counted FOR TABLE counted""");
+        trial.sql(
+                "CREATE SOURCE counts FROM POSTGRES (primary '" + server.url("postgres") + "', publication 'counted')",
+                "CREATE MATERIALIZED VIEW retyped AS TABLE counts.counted",
+                sink("retyped", "k"));
+        try {
+            awaitEqual("retyped");
+            try (Connection report = server.connect()) {
+                report.createStatement().execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE freshet_progress");
+                target("ALTER TABLE counted ALTER v TYPE bigint");
+                trial.awaitReason("retyped", "once the open transactions have ended");
+                assertThat(SinkTrial.run(report, "SELECT count(*) FROM retyped"))
+                        .containsExactly("2");
+            }
+            for (String change : List.of(
+                    "v TYPE numeric USING v + 0.5",
+                    "v TYPE boolean USING v > 2",
+                    "k TYPE uuid USING md5(k::text)::uuid")) {
+                target("ALTER TABLE counted ALTER " + change);
+                eventually(() -> assertThat(target("SELECT r::text FROM retyped r ORDER BY k"))
+                        .isEqualTo(target("SELECT r::text FROM counted r ORDER BY k")));
+            }
+        } finally {
+            trial.sql("DROP SOURCE counts CASCADE");
+        }
+    }
+
+    @Test
+    void aQuietSinkFollowsItsAddressToAnotherPrimary() throws Exception {
+        try (PostgresServer heir = server.startStandby("heir");
+                Relay balancer = new Relay(server.port())) {
+            trial.createView("quiet", 2);
+            trial.sql(sink("quiet", "k").replace(":" + server.port() + "/", ":" + balancer.port() + "/"));
+            awaitEqual("quiet");
+            heir.await("to_regclass('quiet') IS NOT NULL");
+            heir.promote();
+            trial.sql("DELETE FROM orders.quiet WHERE k = 1");
+            awaitEqual("quiet");
+            balancer.leadTo(heir::port);
+            heir.await("(SELECT array_agg(k) = '{2}' FROM quiet)");
+            trial.dropSinks();
+        }
+    }
+}
