@@ -15,3 +15,5 @@ For an older rollup, the export binds the text again, at another time, and compa
 | A new field in `Property.Rollup` | Every order to expire carries that record to the source. |
 
 **Test.** `RollupsTest.anExportTotalsTheSameOrSaysThatItCannot`.
+
+A model testing upgrades then found that a restore dropped the new record, since the records that it keeps were a list (`promise/restore-forgets-how-to-export-a-rollup`). That is now a switch, which no new record can miss.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.catalog.ViewDef;
+import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
@@ -403,6 +404,34 @@ class ScaleTest {
         ranges.completeStep(contents);
 
         assertThat(contents.lines(view)).singleElement().asString().endsWith("7");
+    }
+
+    @Test
+    void keysThatCannotBeHeldAreOneErrorAndEndNoFusedJoin() {
+        ViewDef view = schema.view(
+                "v",
+                "SELECT small.id, small.v, g.n FROM s.small JOIN (SELECT k, count(*) AS n FROM s.big GROUP BY k) g ON g.k = small.id");
+        Ranges ranges = start(view, 1, Long.MAX_VALUE);
+        ranges.feed(big, rows(3, _ -> 1));
+        ranges.feed(small, row(1, 1, 0, 5).build());
+        SqlError unreadable = new SqlError(SqlState.FEATURE_NOT_SUPPORTED, "this key can't be held");
+        for (long diff : new long[] {1, -1}) {
+            for (int v : new int[] {6, 7}) {
+                ranges.feed(
+                        small,
+                        RowBatch.builder()
+                                .add(
+                                        diff,
+                                        new RowBuilder()
+                                                .addError(unreadable)
+                                                .addWord(0)
+                                                .addWord(v))
+                                .build());
+            }
+            ranges.completeStep(contents);
+        }
+
+        assertThat(contents.lines(view)).containsExactly("1|5|3");
     }
 
     @Test

@@ -42,6 +42,23 @@ class StoredQueriesTest {
 
     private final AtomicLong ids = new AtomicLong(100);
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE VIEW s.v AS SELECT 1",
+                "GRANT CREATE ON SCHEMA s TO crew",
+                "ALTER DEFAULT PRIVILEGES IN SCHEMA s GRANT SELECT ON TABLES TO crew",
+                "COMMENT ON SCHEMA s IS 'soon'"
+            })
+    void anExportMakesASourceWithoutTablesIfItNamesIt(String statement) {
+        String making = "CREATE SOURCE IF NOT EXISTS s;";
+        assertThat(Export.of(run("CREATE ROLE crew"), SystemObjects.NONE).whole())
+                .doesNotContain(making);
+        assertThat(Export.of(run("CREATE ROLE crew; " + statement), SystemObjects.NONE)
+                        .whole())
+                .contains(making);
+    }
+
     @Test
     void anExportMakesTheSameDefinitionsAgain() {
         Catalog original = run("""

@@ -87,8 +87,7 @@ public final class Export {
         export.useZone(null);
         export.writeRoles();
         catalog.sources().stream()
-                .filter(source -> catalog.followed(source).isEmpty()
-                        && !catalog.tablesOf(source).isEmpty())
+                .filter(source -> catalog.followed(source).isEmpty() && export.names(source))
                 .forEach(source -> export.add("CREATE SOURCE IF NOT EXISTS " + Identifiers.quote(source)));
         catalog.followed().forEach(export::write);
         catalog.schemas().stream()
@@ -129,6 +128,18 @@ public final class Export {
                 + Clauses.list(Lists.map(function.signature(), SqlType::toSql)) + " RENAME TO "
                 + Identifiers.quote(function.name().name())));
         return new Script(export.statements, export.failures);
+    }
+
+    /** Whether any statement is in a built-in source's schema, or about it. */
+    private boolean names(String source) {
+        long schema = catalog.schemaNamed(source).orElseThrow();
+        return !catalog.tablesOf(source).isEmpty()
+                || !catalog.objectsIn(source).isEmpty()
+                || catalog.roles().all().stream().anyMatch(role -> role.grants().containsKey(schema))
+                || catalog.properties(Property.class)
+                        .anyMatch(property -> property.isDeclared()
+                                && (property.object() == schema
+                                        || (property instanceof Property.DefaultGrant rule && rule.scope() == schema)));
     }
 
     /** The functions whose defaults let them take another's arguments. No call could tell the two apart, so these get their names last. */

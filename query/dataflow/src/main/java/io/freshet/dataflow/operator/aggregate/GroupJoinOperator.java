@@ -34,12 +34,19 @@ public final class GroupJoinOperator extends DeferringOperator {
      *
      * @param packing the key first
      * @param unmatchable the columns in which a NULL makes a row of no use
+     * @param unique the columns that tell its rows apart, unless one has an ERROR. A sentry has then failed the view.
      * @param isKept whether it is given without a match
      * @param keyColumns how many of its key's columns are given: all, or none if nothing reads them
      * @param places where those and its other values go
      */
     private record Side(
-            Sieve sieve, Packing packing, int[] unmatchable, boolean isKept, int keyColumns, int[] places) {}
+            Sieve sieve,
+            Packing packing,
+            int[] unmatchable,
+            int[] unique,
+            boolean isKept,
+            int keyColumns,
+            int[] places) {}
 
     private final Side grouped;
     private final Side joined;
@@ -125,6 +132,7 @@ public final class GroupJoinOperator extends DeferringOperator {
                 new Sieve(columns.read().get(side).stream().toArray()),
                 new Packing(Columns.toArray(packed), keys.length),
                 unmatchable,
+                side == op.side() ? new int[0] : Columns.toArray(packed.subList(0, keys.length)),
                 isKept,
                 keyColumns,
                 IntStream.concat(IntStream.of(keys).limit(keyColumns), otherPlaces)
@@ -183,12 +191,15 @@ public final class GroupJoinOperator extends DeferringOperator {
     private static Chunk matchable(Chunk chunk, Side side, int[] kept) {
         int count = 0;
         for (int row = 0; row < chunk.size(); row++) {
-            boolean hasNull = false;
+            boolean isOfNoUse = false;
             for (int column : side.unmatchable) {
-                hasNull |= chunk.vector(column).isNull(row);
+                isOfNoUse |= chunk.vector(column).isNull(row);
+            }
+            for (int column : side.unique) {
+                isOfNoUse |= chunk.vector(column).isError(row);
             }
             kept[count] = row;
-            count += hasNull ? 0 : 1;
+            count += isOfNoUse ? 0 : 1;
         }
         return chunk.select(kept, count);
     }
