@@ -11,6 +11,16 @@ import java.util.stream.Stream;
 final class Folders {
     private Folders() {}
 
+    static void copy(Path folder, Path to) {
+        try (Stream<Path> files = Files.walk(folder)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, to.resolve(folder.relativize(file)));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     /** With all that it holds, if it is still there. */
     static void delete(Path folder) {
         if (!Files.exists(folder)) {

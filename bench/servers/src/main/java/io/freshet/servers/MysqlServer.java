@@ -141,7 +141,28 @@ public final class MysqlServer implements AutoCloseable {
         }
     }
 
+    /** Copies its folder, with a stop. The task that it gives puts the copy back, once. */
+    public Runnable backUp() {
+        Path data = folder.resolve("data");
+        Path copy = folder.resolve("backup");
+        kill();
+        Folders.copy(data, copy);
+        start();
+        return () -> {
+            kill();
+            Folders.delete(data);
+            Folders.copy(copy, data);
+            Folders.delete(copy);
+            start();
+        };
+    }
+
+    /** Unless it is running. */
     public void start() {
+        Process running = process;
+        if (running != null && running.isAlive()) {
+            return;
+        }
         Process started = launch();
         for (long deadline = System.nanoTime() + PATIENCE.toNanos(); !takesLogins(); ) {
             if (!started.isAlive() || System.nanoTime() - deadline > 0) {

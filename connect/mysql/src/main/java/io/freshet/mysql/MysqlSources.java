@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** What the statements about a source ask of its servers. They change nothing there. */
@@ -79,12 +80,13 @@ record MysqlSources(ClusterConfig config) implements SourceAdmin {
     }
 
     private static Verdict compare(UsedNames names, Tables present) {
+        Map<String, Followed> byName = present.byName();
         for (TableDef table : names.named()) {
-            TableDef now = present.named(table.name()).map(Followed::table).orElse(null);
+            Followed now = byName.get(table.name());
             if (now == null) {
                 return new Verdict.Gone(table);
             }
-            if (names.use() == UsedNames.Use.COLUMNS && !now.columns().equals(table.columns())) {
+            if (names.use() == UsedNames.Use.COLUMNS && !now.table().columns().equals(table.columns())) {
                 return new Verdict.Changed("table " + table.qualifiedName());
             }
         }
@@ -115,7 +117,7 @@ record MysqlSources(ClusterConfig config) implements SourceAdmin {
         for (ServerUrl server : source.servers()) {
             try (Sessions sessions = new Sessions(config)) {
                 Session session = sessions.open(server, TIMEOUT);
-                Settings settings = Settings.of(session, server.database());
+                Settings settings = Settings.of(session);
                 List<String> own = new ArrayList<>(settings.objections());
                 if (settings.isOfKnownVersion()) {
                     seen.add(Sighting.of(session, server, settings, 0));
@@ -150,6 +152,9 @@ record MysqlSources(ClusterConfig config) implements SourceAdmin {
         if (!session.rows("SHOW DATABASES").contains(List.of(database))) {
             objections.add("has no database " + database + " that Freshet's user may read: run GRANT SELECT ON "
                     + Session.identifier(database) + ".* TO " + session.account());
+        }
+        if (own.settings().foldsNames() != seen.getFirst().settings().foldsNames()) {
+            objections.add("has another lower_case_table_names than the primary: leave it out");
         }
         if (seen.stream().filter(other -> other.uuid().equals(own.uuid())).count() > 1) {
             objections.add("is named twice. To read the primary, name no replica");

@@ -25,6 +25,12 @@ public final class RowBuilder {
         return this;
     }
 
+    /** Takes back what was added since it had this length. */
+    public RowBuilder truncate(int earlier) {
+        length = earlier;
+        return this;
+    }
+
     public RowBuilder addNull() {
         reserve(0);
         data[length++] = RowFormat.NULL;

@@ -9,10 +9,8 @@ import io.freshet.core.codec.Codec;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.mysql.log.Outbox;
 import io.freshet.mysql.server.Gtids;
-import io.freshet.mysql.server.Packets;
 import io.freshet.mysql.server.Session;
 import io.freshet.mysql.server.Sessions;
-import io.freshet.mysql.table.Column;
 import io.freshet.mysql.table.Followed;
 import io.freshet.mysql.table.RowEncoder;
 import io.freshet.source.log.RowBlock;
@@ -22,13 +20,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Reads ranges of keys, each by one query in a snapshot of its own. Only the server compares keys. Any thread may call it, and blocks. */
+/** Reads ranges of keys, each in a snapshot of its own. Only the server compares keys. Any thread may call it, and blocks. */
 final class Chunks {
     private static final Codec<Bound> BOUND = Codec.of(Bound.class);
     private static final int LOCK_WAIT_TIMEOUT = 1205;
@@ -38,9 +34,6 @@ final class Chunks {
     private static final Duration OWNED_POLL = Duration.ofMillis(1);
     private static final Duration OWNED_PATIENCE = Duration.ofSeconds(5);
 
-    /** DDL waits for a query, and everybody else waits for that. */
-    private static final String SELECT = "SELECT /*+ MAX_EXECUTION_TIME(5000) */ ";
-
     /**
      * The last key of a chunk.
      *
@@ -48,7 +41,7 @@ final class Chunks {
      */
     private record Bound(List<String> literals, long rows) {}
 
-    private static final class Refusal extends IOException {
+    static final class Refusal extends IOException {
         private static final long serialVersionUID = 1;
 
         private final Cause kind;
@@ -63,7 +56,7 @@ final class Chunks {
     private final Outbox outbox;
     private final Consumer<Observation> observer;
     private final Queue<Session> idle = new ConcurrentLinkedQueue<>();
-    private volatile long usedAtNanos = System.nanoTime();
+    private volatile long usedAtNanos = System.nanoTime() - KEPT_IDLE.toNanos();
 
     Chunks(Route route, Outbox outbox, Consumer<Observation> observer) {
         this.route = route;
@@ -73,11 +66,12 @@ final class Chunks {
 
     /** @param table null if it has been described again meanwhile */
     void read(Chunk chunk, @Nullable Followed table) throws InterruptedException {
+        usedAtNanos = System.nanoTime();
         Session session = idle.poll();
         try {
-            session = session == null ? route.open() : session;
+            session = session == null ? open() : session;
             // The log is sent before its rows can be seen.
-            if (table == null || !session.awaitExecuted(outbox.place().taken())) {
+            if (table == null || !session.awaitExecuted(outbox.taken())) {
                 throw new Refusal(Cause.BUSY, "the server is committing");
             }
             List<RowBlock> blocks = read(session, chunk, (Chunk.KeyRange) chunk.rows(), table);
@@ -94,12 +88,23 @@ final class Chunks {
         }
     }
 
+    /** Whether a chunk has lately been read. */
+    boolean isBusy() {
+        return System.nanoTime() - usedAtNanos < KEPT_IDLE.toNanos();
+    }
+
     /** Ends the sessions, if no chunk has been read for a while. */
     void closeIdle() {
-        for (Session session;
-                System.nanoTime() - usedAtNanos > KEPT_IDLE.toNanos() && (session = idle.poll()) != null; ) {
+        for (Session session; !isBusy() && (session = idle.poll()) != null; ) {
             session.close();
         }
+    }
+
+    /** No limit on a query's time ends one that is waiting to send, and that keeps its table's lock. */
+    private Session open() throws IOException {
+        Session session = route.openPrimary();
+        session.rows("SET net_write_timeout = 5");
+        return session;
     }
 
     private static Observation.Refused refusalFor(Chunk chunk, Exception failure) {
@@ -115,68 +120,19 @@ final class Chunks {
     }
 
     private List<RowBlock> read(Session session, Chunk chunk, Chunk.KeyRange range, Followed table) throws IOException {
-        String from = " FROM " + Session.identifier(route.read().server().database()) + "."
-                + Session.identifier(table.name()) + " t FORCE INDEX (PRIMARY) WHERE ";
         Bound after = range.after() == null ? null : BOUND.decode(range.after().bytes());
-        String rest = from + (after == null ? "TRUE" : compared(table, after, true));
-        Bound upto = boundOf(session, table, rest, range.size(), (after == null ? 0 : after.rows) + range.size());
-        observer.accept(new Observation.Bounded(
-                chunk.request(),
-                upto == null ? null : new KeyBound(BOUND.encode(upto)),
-                upto == null ? 0 : Math.max(0, table.rows() - upto.rows)));
+        long passed = (after == null ? 0 : after.rows) + range.size();
         Reader rows = new Reader(chunk, table);
-        session.each(
-                SELECT
-                        + expressions(table.keptColumns())
-                        + rest
-                        + (upto == null ? "" : " AND " + compared(table, upto, false)),
-                rows);
+        KeyOrder.of(session, route.primary().server().database(), table, chunk.mostBytes())
+                .read(
+                        after == null ? null : after.literals,
+                        range.size(),
+                        upto -> observer.accept(new Observation.Bounded(
+                                chunk.request(),
+                                upto == null ? null : new KeyBound(BOUND.encode(new Bound(upto, passed))),
+                                upto == null ? 0 : Math.max(0, table.rows() - passed))),
+                        rows);
         return rows.finish();
-    }
-
-    /** Null if fewer rows are left. */
-    private static @Nullable Bound boundOf(Session session, Followed table, String rest, long size, long rows)
-            throws IOException {
-        List<Column> key = table.key().stream()
-                .map(part -> table.columns().get(part.column()))
-                .toList();
-        String order = table.key().stream()
-                .map(part -> nameOf(table, part) + (part.descending() ? " DESC" : ""))
-                .collect(Collectors.joining(", "));
-        List<String> literals = new ArrayList<>();
-        session.each(SELECT + expressions(key) + rest + " ORDER BY " + order + " LIMIT 1 OFFSET " + (size - 1), row -> {
-            for (Column column : key) {
-                byte[] value = new byte[(int) Packets.packed(row)];
-                row.get(value);
-                literals.add(column.literalOf(value));
-            }
-        });
-        return literals.isEmpty() ? null : new Bound(literals, rows);
-    }
-
-    /** The keys beyond a bound, or else those up to it. It is spelt out, since the server uses no index to compare whole rows. */
-    private static String compared(Followed table, Bound bound, boolean beyond) {
-        StringJoiner any = new StringJoiner(" OR ", "(", ")");
-        StringBuilder same = new StringBuilder();
-        for (int i = 0; i < table.key().size(); i++) {
-            Followed.KeyPart part = table.key().get(i);
-            String operator = (beyond == part.descending() ? " <" : " >")
-                    + (!beyond && i == table.key().size() - 1 ? "= " : " ");
-            any.add(same + nameOf(table, part) + operator + bound.literals.get(i));
-            same.append(nameOf(table, part))
-                    .append(" = ")
-                    .append(bound.literals.get(i))
-                    .append(" AND ");
-        }
-        return any.toString();
-    }
-
-    private static String nameOf(Followed table, Followed.KeyPart part) {
-        return "t." + Session.identifier(table.columns().get(part.column()).name());
-    }
-
-    private static String expressions(List<Column> columns) {
-        return columns.stream().map(Column::expression).collect(Collectors.joining(", "));
     }
 
     /** Rows become visible before their transaction counts as executed. One that is owned may also never commit, so its end is waited for. */

@@ -2,6 +2,7 @@ package io.freshet.mysql.feed;
 
 import io.freshet.catalog.ServerUrl;
 import io.freshet.connect.api.Confidential;
+import io.freshet.mysql.server.Gtids;
 import io.freshet.mysql.server.Session;
 import io.freshet.mysql.server.Sessions;
 import io.freshet.mysql.server.Settings;
@@ -46,8 +47,8 @@ final class Lookout {
             long watch = ThreadLocalRandom.current().nextLong();
             try (Session session = sessions.open(server, TIMEOUT)) {
                 long openedAt = System.nanoTime();
-                Settings first = Settings.of(session, server.database());
-                for (; ; polling.rest()) {
+                Settings first = Settings.of(session);
+                for (Gtids had = Gtids.NONE; ; polling.rest()) {
                     Review last = review;
                     boolean reviewed = last != null && last.atNanos - openedAt > 0;
                     Sighting seen =
@@ -55,6 +56,14 @@ final class Lookout {
                     if (last != null && reviewed && !last.uuid.equals(seen.uuid())) {
                         throw new IOException("its address has come to lead to another server");
                     }
+                    if (!seen.executed().covers(had)) {
+                        throw new IOException("its GTIDs have been reset");
+                    }
+                    if (!seen.writable()
+                            && seen.channels().filters() != first.channels().filters()) {
+                        throw new IOException("its filters have changed");
+                    }
+                    had = seen.executed();
                     finish(seen, "", seen.atNanos());
                 }
             } catch (IOException | RuntimeException e) {
@@ -70,8 +79,7 @@ final class Lookout {
             Thread.sleep(REVIEW_PERIOD);
             long now = System.nanoTime();
             try (Session session = sessions.open(server, TIMEOUT)) {
-                review =
-                        new Review(session.value("SELECT @@server_uuid"), Settings.of(session, server.database()), now);
+                review = new Review(session.value("SELECT @@server_uuid"), Settings.of(session), now);
             } catch (IOException | RuntimeException e) {
                 // A full server or a changed password is no reason to leave a stream that works.
             }

@@ -14,27 +14,35 @@ import io.freshet.connect.api.Part;
 import io.freshet.connect.api.Stall;
 import io.freshet.connect.api.Standing;
 import io.freshet.core.Check;
+import io.freshet.mysql.feed.Lineage.Verdict;
 import io.freshet.mysql.log.Binlog;
 import io.freshet.mysql.log.Decoder;
+import io.freshet.mysql.log.Header;
 import io.freshet.mysql.log.Outbox;
 import io.freshet.mysql.log.Place;
-import io.freshet.mysql.server.Gtid;
+import io.freshet.mysql.server.Charsets;
 import io.freshet.mysql.server.Gtids;
 import io.freshet.mysql.server.Session;
 import io.freshet.mysql.server.Sessions;
+import io.freshet.mysql.server.Sighting;
 import io.freshet.mysql.table.Describer;
 import io.freshet.mysql.table.Followed;
+import io.freshet.mysql.table.Identities;
 import io.freshet.mysql.table.Tables;
+import io.freshet.plan.TableDef;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +51,13 @@ import org.slf4j.LoggerFactory;
 final class MysqlConnection implements Connection {
     private static final Logger LOG = LoggerFactory.getLogger(MysqlConnection.class);
     private static final Duration BATCH_PATIENCE = Duration.ofMillis(100);
+    private static final Duration USUAL_COMMIT = Duration.ofSeconds(1);
+    private static final Duration LONGEST_POLL = Duration.ofMillis(50);
+
+    /** A chunk waits for the stream to pass it, so a replica that is further behind than this would set a copy's pace. */
+    private static final Duration CHUNK_PATIENCE = Duration.ofMillis(250);
+
+    private static final Duration AFTER_LAG = Duration.ofSeconds(5);
 
     /** Positions are Freshet's own, so no failover gives them another meaning. */
     private static final HistoryId HISTORY = new HistoryId("mysql".getBytes(UTF_8));
@@ -52,7 +67,7 @@ final class MysqlConnection implements Connection {
     }
 
     /** What there is once the stream has begun. */
-    private record Stream(Outbox outbox, Decoder decoder, Chunks chunks) {}
+    private record Flow(Outbox outbox, Decoder decoder, Chunks chunks) {}
 
     private final MysqlLink link;
     private final SourceDef source;
@@ -62,8 +77,17 @@ final class MysqlConnection implements Connection {
     private final ExecutorService threads;
     private final AtomicBoolean ended = new AtomicBoolean();
     private volatile @Nullable Route route;
-    private volatile @Nullable Stream stream;
+    private volatile @Nullable Flow flow;
     private volatile long witnessed;
+
+    /** Where a new snapshot is to begin, if one is needed. */
+    private volatile @Nullable Place present;
+
+    /** What the primary is known to have committed, of all that the stream has taken. */
+    private volatile Gtids proved = Gtids.NONE;
+
+    private volatile boolean primaryReplicates;
+    private volatile @Nullable String heldBack;
 
     MysqlConnection(MysqlLink link, Standing log, Consumer<Observation> observer) {
         this.link = link;
@@ -86,30 +110,33 @@ final class MysqlConnection implements Connection {
 
     @Nullable
     Outbox outbox() {
-        Stream now = stream;
+        Flow now = flow;
         return now == null ? null : now.outbox;
     }
 
+    @Nullable
+    String heldBack() {
+        return ended.get() ? null : heldBack;
+    }
+
     List<String> leftOut() {
-        Stream now = stream;
+        Flow now = flow;
         return now == null ? List.of() : now.decoder.tables().leftOut();
     }
 
     @Override
     public void restart(Catalog catalog, long after, boolean forgotten) {
         submit(() -> {
-            Tables present;
-            Place place = chosen().present();
-            try (Session session = chosen().open()) {
-                present = describer().describe(session, Tables.NONE);
+            Place place = Check.notNull(present, "the snapshot's start");
+            Predicate<String> vacated = vacatedBefore(place, catalog, forgotten);
+            Tables described;
+            try (Session session = chosen().openPrimary()) {
+                described = describer().describe(session, Tables.NONE);
             }
             Tables tables = (log.origin() == null ? Tables.NONE : Tables.of(log.origin()))
-                    .renewedAs(
-                            present,
-                            catalog.revisionOf(source),
-                            forgotten ? catalog.tablesOf(source.name()) : List.of());
+                    .renewedAs(described, forgotten, new Identities(catalog, source, vacated));
             long position = after / 2 * 2 + 2;
-            begin(position, place, tables, List.of());
+            begin(position, place, tables, null);
             tell(new Observation.Restarted(
                     position,
                     new Origin(
@@ -169,75 +196,125 @@ final class MysqlConnection implements Connection {
             throw Stall.stopped(log.stop());
         }
         Place place = afresh ? null : Place.of(log);
-        route = Route.choose(source, link.lookouts().ask(), sessions, place);
-        if (origin == null || place == null) {
-            tell(new Observation.Lost(origin == null ? "it is new" : "an operator asked for one"));
-        } else if (log.invalid() != null) {
-            // The log may have stopped within a batch, and so beyond its cursor.
-            tell(new Observation.Lost(log.invalid()));
-        } else if (!place.taken().covers(chosen().read().purged())) {
-            tell(new Observation.Lost("the servers have purged log that it needs"));
-        } else if (!chosen().hasCompared(place) && !link.hasWatched(chosen().primary())) {
-            tell(new Observation.Lost("the primary has been out of sight, and has purged the proof of its history"));
-        } else {
-            Tables tables = Tables.of(origin);
-            List<Followed> ahead = tables.all().stream()
-                    .filter(table -> !place.taken().covers(Gtids.parse(table.since())))
-                    .toList();
-            if (ahead.stream().anyMatch(Followed::isCopiedBeside)) {
-                tell(new Observation.Lost("the last snapshot had only just begun"));
-                return;
+        Survey survey = link.lookouts().ask();
+        Sighting primary = Route.primaryIn(survey, source, link.trust(), place);
+        requireSettings(primary);
+        primaryReplicates = primary.settings().replicates();
+        Lineage lineage = new Lineage(primary, sessions);
+        Verdict verdict = origin == null || place == null
+                ? new Verdict.Unknown(origin == null ? "it is new" : "an operator asked for one")
+                : judge(lineage, place, Tables.of(origin));
+        switch (verdict) {
+            case Verdict.Lost lost -> throw lost.toStall(source.name());
+            case Verdict.Unknown(String reason) -> {
+                Place start = lineage.log().end(lineage.run());
+                present = start;
+                route = Route.from(start, primary, survey, sessions, link.trust());
+                tell(new Observation.Lost(reason));
             }
-            begin(log.head(), place, tables, doubtsAbout(tables, ahead, place));
-            tell(new Observation.Opened(null));
+            case Verdict.Proved(Place start) -> {
+                route = Route.from(start, primary, survey, sessions, link.trust());
+                Tables tables = Tables.of(Check.notNull(origin, "the origin"));
+                begin(log.head(), start, tables, firstDoubt(tables, start));
+                tell(new Observation.Opened(null));
+            }
         }
     }
 
+    /** What a primary commits while it doesn't log everything is missing for good, which the log must note before that is mended. */
+    private void requireSettings(Sighting primary) throws Stall {
+        if (!primary.settings().logsAll() && log.origin() != null && log.invalid() == null) {
+            throw new Stall(Stall.Kind.INVALID, "the primary has not logged all that it committed");
+        }
+        if (!primary.settings().objections().isEmpty()) {
+            throw Stall.stopped(
+                    primary + " " + String.join(", and ", primary.settings().objections()));
+        }
+    }
+
+    private Verdict judge(Lineage primary, Place place, Tables tables) throws IOException {
+        Verdict verdict = primary.ofPrimary(place, link.trust().hasWatched(primary.server()));
+        if (verdict instanceof Verdict.Proved && log.invalid() != null) {
+            // The log may have stopped within a batch, and so beyond its cursor.
+            return new Verdict.Unknown(log.invalid());
+        }
+        return verdict instanceof Verdict.Proved && aheadOf(place, tables).anyMatch(Followed::isCopiedBeside)
+                ? new Verdict.Unknown("the last snapshot had only just begun")
+                : verdict;
+    }
+
     /** A table that was described ahead of the stream leaves out transactions which this server need not have. */
-    private List<Decoder.Doubt> doubtsAbout(Tables tables, List<Followed> ahead, Place place) {
-        List<Followed> cascading = tables.all().stream()
-                .filter(table -> table.cascades() && !describer().logsCascades())
+    private static Stream<Followed> aheadOf(Place place, Tables tables) {
+        return tables.all().stream().filter(table -> !place.taken().covers(Gtids.parse(table.since())));
+    }
+
+    private Decoder.Doubt firstDoubt(Tables tables, Place place) {
+        Decoder.Doubt found = link.takeDoubt()
+                .orElse(new Decoder.Doubt(Set.of(), _ -> false, place.taken(), "its last copy had only just begun"));
+        return new Decoder.Doubt(
+                Stream.concat(found.tables().stream(), aheadOf(place, tables).map(Followed::name))
+                        .collect(Collectors.toSet()),
+                found.vacated(),
+                found.by(),
+                found.reason());
+    }
+
+    /** The names that may have passed to other tables in what a new snapshot passes over. A table that no rule of access is about keeps its own. */
+    private Predicate<String> vacatedBefore(Place start, Catalog catalog, boolean forgotten) throws IOException {
+        Place last = forgotten ? null : Place.of(log);
+        // A restored catalog has no revision either, but its tables have been copied.
+        if (last == null
+                && catalog.revisionOf(source) == 0
+                && catalog.tablesOf(source.name()).stream().allMatch(table -> table.copiedAt() == 0)) {
+            return _ -> false;
+        }
+        List<String> guarded = catalog.tablesOf(source.name()).stream()
+                .filter(table -> Identities.isGuarded(table.relation(), source, catalog))
+                .map(TableDef::name)
                 .toList();
-        List<Decoder.Doubt> doubts = new ArrayList<>(link.takeDoubts());
-        doubts.add(new Decoder.Doubt(namesOf(ahead), place.taken(), "its last copy had only just begun"));
-        doubts.add(new Decoder.Doubt(namesOf(cascading), place.taken(), "cascades are no longer logged"));
-        doubts.removeIf(doubt -> doubt.tables().isEmpty());
-        return doubts;
+        Sighting primary = chosen().primary();
+        Set<String> vacated = last == null
+                ? Set.copyOf(guarded)
+                : new Lineage(primary, sessions)
+                        .vacated(last, start, guarded, link.trust().hasWatched(primary));
+        return name ->
+                vacated.contains(name) || catalog.table(source.name(), name).isEmpty();
     }
 
-    private static Set<String> namesOf(List<Followed> tables) {
-        return Set.copyOf(tables.stream().map(Followed::name).toList());
-    }
-
-    private void begin(long head, Place place, Tables tables, List<Decoder.Doubt> doubts) {
-        link.noteFollowed(chosen().primary());
-        Outbox outbox = new Outbox(head, place);
-        Decoder decoder = new Decoder(describer().database(), tables, outbox, new Context());
-        stream = new Stream(outbox, decoder, new Chunks(chosen(), outbox, this::tell));
+    /** @param first null if the tables have just been described */
+    private void begin(long head, Place place, Tables tables, Decoder.@Nullable Doubt first) {
+        link.trust().follow(chosen().primary());
+        Outbox outbox = new Outbox(head, place, chosen().witnesses());
+        Decoder decoder =
+                new Decoder(describer().database(), tables, outbox, new Context(), new Charsets(chosen()::openPrimary));
+        flow = new Flow(outbox, decoder, new Chunks(chosen(), outbox, this::tell));
         LOG.info(
                 "Decoding source {} from {}, after {}",
                 source.name(),
                 chosen().read().server(),
                 place.taken());
         submit(() -> {
-            try (Binlog binlog = new Binlog(chosen().open(), place.taken())) {
-                decoder.read(binlog, doubts);
+            try (Binlog binlog = new Binlog(chosen().openRead(), place.taken())) {
+                decoder.read(binlog, first);
             }
         });
+        submit(new Auditor(chosen(), link.lookouts(), sessions, outbox)::run);
     }
 
-    /** The servers are asked after the probes whose tickets it has, so none of those read a primary that had been deposed. */
+    /**
+     * The servers are asked after the probes whose tickets it has, so none of those read a primary that had been deposed. They are also
+     * asked after its transactions were read, so the primary has committed those, and the replica had no filter.
+     */
     private Observation.Batch nextBatch(Origin origin) throws Stall, InterruptedException {
         Outbox.Batch batch = begun().outbox.take(BATCH_PATIENCE);
         long ticket = link.ticket();
-        Gtids taken = begun().outbox.place().taken();
-        chosen().require(
-                        ticket > witnessed
-                                ? link.lookouts().askAgain(chosen())
-                                : link.lookouts().lately(),
-                        taken);
+        Gtids taken = begun().outbox.taken();
+        Survey survey = ticket > witnessed || !proved.covers(taken)
+                ? awaitCommitted(taken)
+                : link.lookouts().lately();
         witnessed = ticket;
-        begun().chunks.closeIdle();
+        proved = taken;
+        requireBest(survey, taken);
         Observation.Described described = batch.tables() == null
                 ? null
                 : new Observation.Described(
@@ -245,26 +322,59 @@ final class MysqlConnection implements Connection {
                                 HISTORY,
                                 origin.resyncs(),
                                 batch.after(),
-                                Tables.of(origin).followedBy(batch.tables()).encode(),
+                                Tables.of(origin)
+                                        .followedBy(
+                                                batch.tables(), new Identities(link.catalog(), source, batch.vacated()))
+                                        .encode(),
                                 origin.history()),
                         Set.of(),
                         batch.after());
         return new Observation.Batch(null, described, batch.changes(), ticket);
     }
 
+    /** Gives the survey that showed it. */
+    private Survey awaitCommitted(Gtids taken) throws Stall, InterruptedException {
+        long start = System.nanoTime();
+        while (true) {
+            Survey survey = link.lookouts().askAgain(chosen());
+            if (chosen().isCommitted(taken, chosen().require(survey, taken))) {
+                heldBack = null;
+                return survey;
+            }
+            long waited = System.nanoTime() - start;
+            if (waited > USUAL_COMMIT.toNanos()) {
+                heldBack = "the primary has yet to finish a commit, as when it waits for a semisynchronous replica";
+            }
+            TimeUnit.NANOSECONDS.sleep(Math.min(waited / 4, LONGEST_POLL.toNanos()));
+        }
+    }
+
+    private void requireBest(Survey survey, Gtids taken) throws Stall {
+        Sighting primary = chosen().require(survey, taken);
+        primaryReplicates = primary.settings().replicates();
+        begun().chunks.closeIdle();
+        if (!chosen().isDirect() && begun().outbox.keepsWaiting(CHUNK_PATIENCE)) {
+            throw chosen().leave("is too far behind for a copy", AFTER_LAG);
+        }
+        if (!chosen().isDirect() || !begun().chunks.isBusy()) {
+            chosen().requireBest(survey, primary, taken);
+        }
+    }
+
     private Describer describer() {
         return new Describer(
                 source,
                 chosen().primary().settings().logsCascades()
-                        && chosen().read().settings().logsCascades());
+                        && chosen().read().settings().logsCascades()
+                        && !(primaryReplicates && link.hasUnloggedCascades()));
     }
 
     private Route chosen() {
         return Check.notNull(route, "the route");
     }
 
-    private Stream begun() {
-        return Check.notNull(stream, "the stream");
+    private Flow begun() {
+        return Check.notNull(flow, "the stream");
     }
 
     private void tell(Observation observation) {
@@ -308,13 +418,23 @@ final class MysqlConnection implements Connection {
 
     private final class Context implements Decoder.Context {
         @Override
-        public void admit(Gtid next) throws Stall {
-            chosen().admit(next);
+        public void admit(Header next, boolean isEmpty) throws Stall {
+            chosen().admit(next, isEmpty);
+        }
+
+        @Override
+        public void admitMisfit() throws Stall {
+            chosen().admitMisfit();
+        }
+
+        @Override
+        public void onUnloggedCascades() {
+            link.noteUnloggedCascades();
         }
 
         @Override
         public Decoder.Look describe(Tables kept, Gtids executed) throws IOException {
-            try (Session session = chosen().open()) {
+            try (Session session = chosen().openPrimary()) {
                 for (long left = Route.TIMEOUT.toSeconds(); !session.awaitExecuted(executed); left--) {
                     if (left == 0) {
                         throw new IOException("it has yet to commit what it has logged");

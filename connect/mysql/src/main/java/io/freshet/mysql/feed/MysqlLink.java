@@ -1,5 +1,6 @@
 package io.freshet.mysql.feed;
 
+import io.freshet.catalog.Catalog;
 import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.Connection;
 import io.freshet.connect.api.Connector;
@@ -13,7 +14,6 @@ import io.freshet.mysql.log.Decoder;
 import io.freshet.mysql.log.Outbox;
 import io.freshet.mysql.log.Place;
 import io.freshet.mysql.server.Sessions;
-import io.freshet.mysql.server.Sighting;
 import io.freshet.mysql.table.Tables;
 import io.freshet.runtime.Env;
 import io.micrometer.core.instrument.Gauge;
@@ -40,9 +40,10 @@ public final class MysqlLink implements Connector.Link {
     /** What the last connection found in the middle of a transaction. Another leader would find it again. */
     private final AtomicReference<Decoder.@Nullable Doubt> doubt = new AtomicReference<>();
 
+    private final Trust trust = new Trust();
     private final Gauge lag;
     private volatile long ticket;
-    private volatile @Nullable Sighting followed;
+    private volatile boolean hasUnloggedCascades;
     private @Nullable MysqlConnection connection;
 
     public MysqlLink(Env env, SourceDef source, Connector.Host host) {
@@ -81,6 +82,11 @@ public final class MysqlLink implements Connector.Link {
         ticket = latest;
         Optional.ofNullable(outbox()).ifPresent(outbox -> outbox.want(readings.second()));
         return readings;
+    }
+
+    @Override
+    public @Nullable String heldBack() {
+        return connection == null ? null : connection.heldBack();
     }
 
     @Override
@@ -129,22 +135,29 @@ public final class MysqlLink implements Connector.Link {
         return new Sessions(env.config());
     }
 
-    void noteFollowed(Sighting primary) {
-        followed = primary;
+    Trust trust() {
+        return trust;
     }
 
-    /** Whether one session with it has lasted since it was last followed, so that it can't have been restored. */
-    boolean hasWatched(Sighting primary) {
-        Sighting last = followed;
-        return last != null && primary.continues(last);
+    Catalog catalog() {
+        return host.catalog();
+    }
+
+    void noteUnloggedCascades() {
+        hasUnloggedCascades = true;
+    }
+
+    /** Whether the log has had a change whose cascades it lacks. More are to be expected while the primary replicates. */
+    boolean hasUnloggedCascades() {
+        return hasUnloggedCascades;
     }
 
     void remember(Decoder.Doubt found) {
         doubt.set(found);
     }
 
-    List<Decoder.Doubt> takeDoubts() {
-        return Optional.ofNullable(doubt.getAndSet(null)).stream().toList();
+    Optional<Decoder.Doubt> takeDoubt() {
+        return Optional.ofNullable(doubt.getAndSet(null));
     }
 
     /** An error on such a thread ends the node, as one on its loop would. */

@@ -8,14 +8,14 @@ import io.freshet.connect.api.TwoReadings;
 import io.freshet.mysql.server.Gtids;
 import io.freshet.mysql.server.Session;
 import io.freshet.mysql.server.Sessions;
+import io.freshet.mysql.server.Settings;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,11 +29,6 @@ public final class PrimaryLine implements TwoReadings.Servers<PrimaryLine.Readin
     public record Reading(HistoryId primary, String set) {}
 
     private record Request(long askedAtNanos, Consumer<Reading> callback) {}
-
-    private enum Round {
-        FIRST,
-        SECOND
-    }
 
     private final Env env;
     private final String source;
@@ -50,12 +45,12 @@ public final class PrimaryLine implements TwoReadings.Servers<PrimaryLine.Readin
 
     @Override
     public void readFirst(Consumer<Reading> reading) {
-        ask(Round.FIRST, reading);
+        ask(reading);
     }
 
     @Override
     public void readSecond(Reading first, Consumer<byte[]> readings) {
-        ask(Round.SECOND, second -> {
+        ask(second -> {
             if (second.primary.equals(first.primary)) {
                 readings.accept(new Readings.Pair(PrimaryId.of(first.primary), first.set, second.set).encode());
             }
@@ -81,10 +76,10 @@ public final class PrimaryLine implements TwoReadings.Servers<PrimaryLine.Readin
         drop();
     }
 
-    private void ask(Round round, Consumer<Reading> reading) {
+    private void ask(Consumer<Reading> reading) {
         if (line != null && line.open) {
             line.requests.add(new Request(env.nanoTime(), reading));
-            line.asked.add(round);
+            line.asked.release();
         }
     }
 
@@ -109,7 +104,7 @@ public final class PrimaryLine implements TwoReadings.Servers<PrimaryLine.Readin
         final SourceStatus.Primary primary;
         final Sessions sessions = new Sessions(env.config());
         final Deque<Request> requests = new ArrayDeque<>();
-        final BlockingQueue<Round> asked = new LinkedBlockingQueue<>();
+        final Semaphore asked = new Semaphore(0);
         final Thread thread;
         boolean open;
 
@@ -128,9 +123,11 @@ public final class PrimaryLine implements TwoReadings.Servers<PrimaryLine.Readin
         private void serve() {
             String uuid = PrimaryId.of(primary.historyId()).uuid();
             try (Session session = sessions.open(primary.server(), uuid, TIMEOUT)) {
+                Settings settings = Settings.of(session);
                 answer(() -> open = true);
                 while (true) {
-                    Gtids set = asked.take() == Round.FIRST ? session.begun(uuid) : session.executed();
+                    asked.acquire();
+                    Gtids set = session.begun(owned -> settings.own(owned, uuid));
                     Reading reading = new Reading(primary.historyId(), set.toString());
                     answer(() -> requests.remove().callback.accept(reading));
                 }

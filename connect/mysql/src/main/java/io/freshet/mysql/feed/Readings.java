@@ -14,9 +14,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Two readings of a primary. The first has every transaction whose commit has begun, and so all that anybody can have seen. The second adds
- * those that have since been executed, and so all that can have been acknowledged. The first was real between the rounds if none of those
- * changed a followed table.
+ * Two readings of a primary. Each has every transaction whose commit has begun, and so all that anybody can have seen, or another source
+ * of the same server can have counted. The first was real between the rounds if none that the second adds changed a followed table.
  */
 final class Readings implements ProbeReadings {
     private static final Codec<Pair> CODEC = Codec.of(Pair.class);

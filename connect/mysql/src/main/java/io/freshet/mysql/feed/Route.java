@@ -3,70 +3,82 @@ package io.freshet.mysql.feed;
 import io.freshet.catalog.ServerUrl;
 import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.Stall;
-import io.freshet.mysql.log.Binlog;
+import io.freshet.mysql.log.Header;
 import io.freshet.mysql.log.Place;
-import io.freshet.mysql.server.Gtid;
+import io.freshet.mysql.server.Channels;
 import io.freshet.mysql.server.Gtids;
 import io.freshet.mysql.server.Session;
 import io.freshet.mysql.server.Sessions;
 import io.freshet.mysql.server.Sighting;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Set;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The servers of one connection: the primary, whose history it has proved, and the one that it reads, which is a replica if one will do. */
+/**
+ * The servers of one connection. The primary gives tables' shapes and rows, and vouches for every batch. The log is read from a replica,
+ * if one will do: nothing shows that a replica's rows are the primary's, but its log can be watched as it grows.
+ */
 final class Route {
     static final Duration TIMEOUT = Duration.ofSeconds(15);
 
     /** How long a replica must have kept up before a stream moves to it. */
     private static final Duration PROBATION = Duration.ofSeconds(1);
 
+    /** How long one is left alone after it has logged what the primary may not have. */
+    private static final Duration SUSPICION = Duration.ofMinutes(1);
+
     private final Sessions sessions;
+    private final Trust trust;
     private final Sighting primary;
     private final Sighting read;
-
-    /** The replicas that were found to have another history. */
-    private final Set<String> passedOver;
 
     /** What the primary had executed a while ago, and when. They belong to the thread that asks for batches. */
     private Gtids earlier = Gtids.NONE;
 
     private long earlierNanos = System.nanoTime();
 
-    private Route(Sessions sessions, Sighting primary, Sighting read, Set<String> passedOver) {
-        this.passedOver = passedOver;
+    private Route(Sessions sessions, Trust trust, Sighting primary, Sighting read) {
         this.sessions = sessions;
+        this.trust = trust;
         this.primary = primary;
         this.read = read;
     }
 
     /** @param place the log's, or null if the servers are to be taken as they are */
-    static Route choose(SourceDef source, Survey survey, Sessions sessions, @Nullable Place place)
-            throws IOException, Stall {
+    static Sighting primaryIn(Survey survey, SourceDef source, Trust trust, @Nullable Place place) throws Stall {
+        Sighting followed = trust.followed();
         Place.Stamp last = place == null ? null : place.last();
-        Sighting primary = survey.primary(
+        return survey.primary(
                 place == null ? Gtids.NONE : place.taken(),
-                seen -> last == null
-                        ? seen.server().equals(source.servers().getFirst())
-                        : last.gtid().isFrom(seen.uuid()));
-        requireSettings(primary);
-        if (place != null) {
-            prove(source, primary, sessions, place);
+                seen -> followed != null
+                        ? seen.uuid().equals(followed.uuid())
+                        : last != null
+                                ? last.gtid().isFrom(seen.uuid())
+                                : seen.server().equals(source.servers().getFirst()),
+                trust.deposedAmong(survey));
+    }
+
+    /** @param place one of the primary's history */
+    static Route from(Place place, Sighting primary, Survey survey, Sessions sessions, Trust trust) throws IOException {
+        Route direct = new Route(sessions, trust, primary, primary);
+        Sighting replica = direct.replicaIn(survey, primary, place.taken()).orElse(null);
+        if (replica == null) {
+            return direct;
         }
-        Gtids from = place == null ? primary.executed() : place.taken();
-        Sighting replica = survey.replicaFor(from, primary).orElse(null);
-        if (replica != null) {
-            try (Session session = sessions.open(replica.server(), replica.uuid(), TIMEOUT)) {
-                if (session.awaitExecuted(from)) {
-                    return place == null || hasSameLast(replica, sessions, place)
-                            ? new Route(sessions, primary, replica, Set.of())
-                            : new Route(sessions, primary, primary, Set.of(replica.uuid()));
-                }
+        try (Session session = sessions.open(replica.server(), replica.uuid(), TIMEOUT)) {
+            if (!session.awaitExecuted(place.taken())) {
+                return direct;
             }
         }
-        return new Route(sessions, primary, primary, Set.of());
+        if (new Lineage(replica, sessions).hasSameLast(place)) {
+            return new Route(sessions, trust, primary, replica);
+        }
+        direct.avoid(replica, Trust.FOR_GOOD);
+        return direct;
     }
 
     Sighting primary() {
@@ -77,104 +89,122 @@ final class Route {
         return read;
     }
 
+    boolean isDirect() {
+        return read.equals(primary);
+    }
+
+    /** The UUIDs of the servers that have all that it takes. */
+    List<String> witnesses() {
+        return Stream.of(read.uuid(), primary.uuid()).distinct().toList();
+    }
+
     boolean uses(ServerUrl server) {
         return primary.server().equals(server) || read.server().equals(server);
     }
 
-    /** Whether the primary's log still had the last transaction of a place to compare, when it was chosen. */
-    boolean hasCompared(Place place) {
-        Place.Stamp last = place.last();
-        return last == null ? place.taken().isEmpty() : !primary.purged().has(last.gtid());
+    Session openPrimary() throws IOException {
+        return sessions.open(primary.server(), primary.uuid(), TIMEOUT);
     }
 
-    /** A session with the server that is read. */
-    Session open() throws IOException {
+    Session openRead() throws IOException {
         return sessions.open(read.server(), read.uuid(), TIMEOUT);
     }
 
-    /** Where a new stream starts: at the present of the server that is read. */
-    Place present() throws IOException {
-        try (Session session = open()) {
-            Gtids executed = session.executed();
-            Gtids purged = Gtids.parse(session.value("SELECT @@global.gtid_purged"));
-            Gtid last = executed.minus(purged).last(primary.uuid()).orElse(null);
-            return new Place(executed, last == null ? null : Binlog.stampOf(last, session));
+    void avoid(Sighting replica, Duration time) {
+        trust.avoid(replica, primary, time);
+    }
+
+    /** Ends the connection, and keeps the next ones from this one's replica for a time. */
+    Stall leave(String because, Duration time) {
+        avoid(read, time);
+        return Stall.movingOn(read + " " + because);
+    }
+
+    /**
+     * A replica's own transactions are none of the primary's, unless it has been promoted, which the next connection will find. An empty
+     * one is what a filter leaves.
+     */
+    void admit(Header next, boolean isEmpty) throws Stall {
+        if (isDirect()) {
+            return;
+        }
+        if (next.gtid().isFrom(read.uuid())) {
+            throw Stall.movingOn(read + " has committed a transaction of its own");
+        }
+        if (next.isFirstHand() || (isEmpty && read.channels().filters() == Channels.Filters.NONE)) {
+            throw leave("may have skipped the transaction " + next.gtid(), SUSPICION);
         }
     }
 
-    /** A replica's own transactions are none of the primary's. Or it has been promoted, which the next connection will find. */
-    void admit(Gtid next) throws Stall {
-        if (!read.equals(primary) && next.isFrom(read.uuid())) {
-            throw Stall.movingOn(read + " has committed a transaction of its own");
+    /** The log has other columns for a table than the primary had. A replica may have columns of its own. */
+    void admitMisfit() throws Stall {
+        if (!isDirect()) {
+            throw leave("has other columns for a table than the primary", SUSPICION);
         }
     }
 
     /**
-     * Throws unless these are still the servers to follow.
+     * Whether the primary has committed all that was taken. Its log has a commit before that, for as long as it waits for a semisynchronous
+     * replica, and no session sees it meanwhile.
+     *
+     * @param now asked after they were taken
+     */
+    boolean isCommitted(Gtids taken, Sighting now) throws Stall {
+        if (!now.known().covers(taken)) {
+            throw isDirect()
+                    ? Stall.movingOn(primary + " has lost transactions that it had logged")
+                    : leave("has transactions that the primary lacks", SUSPICION);
+        }
+        return now.executed().covers(taken);
+    }
+
+    /**
+     * Throws unless these are still the servers to follow, and gives what the primary says now.
      *
      * @param taken by the stream
      */
-    void require(Survey survey, Gtids taken) throws Stall {
-        Sighting now = survey.primary(primary.executed(), seen -> seen.uuid().equals(primary.uuid()));
-        if (!now.continues(primary) || survey.after(read).isEmpty()) {
+    Sighting require(Survey survey, Gtids taken) throws Stall {
+        Sighting now = survey.primary(
+                primary.executed(), seen -> seen.uuid().equals(primary.uuid()), trust.deposedAmong(survey));
+        Sighting reading = survey.after(read).orElse(null);
+        if (!now.continues(primary) || reading == null) {
             throw Stall.movingOn("a server has been out of sight, or another is the primary");
         }
-        requireSettings(now);
+        if (!now.settings().isLike(primary.settings())) {
+            throw Stall.movingOn("the settings of " + primary + " have changed");
+        }
         // An operator can declare transactions purged that no log has ever had.
-        if (!taken.covers(survey.after(read).orElseThrow().purged())) {
+        if (!taken.covers(reading.purged())) {
             throw Stall.movingOn(read + " has transactions that are not in its log");
         }
-        if (!read.equals(primary)
-                && !survey.after(read).orElseThrow().settings().isLike(read.settings())) {
-            throw Stall.movingOn("the settings of " + read + " have changed");
+        if (!isDirect()
+                && !(reading.settings().isLike(read.settings())
+                        && reading.settings().asReplica().isEmpty()
+                        && trust.mayRead(reading, now, taken))) {
+            throw Stall.movingOn("the settings of " + read + " have changed, or its log is not the primary's");
         }
-        if (System.nanoTime() - earlierNanos >= PROBATION.toNanos()) {
-            Predicate<Sighting> keepsUp =
-                    seen -> !earlier.isEmpty() && seen.executed().covers(earlier);
-            Sighting better = survey.replicaFor(taken, now)
-                    .filter(keepsUp.and(seen -> !passedOver.contains(seen.uuid())))
-                    .filter(_ -> read.equals(primary)
-                            || survey.after(read).filter(keepsUp).isEmpty())
-                    .orElse(null);
-            if (better != null) {
-                throw Stall.movingOn(better + " can take over");
-            }
-            earlier = now.executed();
-            earlierNanos = System.nanoTime();
-        }
+        return now;
     }
 
-    private static void requireSettings(Sighting primary) throws Stall {
-        if (!primary.settings().objections().isEmpty()) {
-            throw Stall.stopped(
-                    primary + " " + String.join(", and ", primary.settings().objections()));
+    /** Throws if a replica keeps up, and the one that is read is none or doesn't. The survey has passed {@link #require}. */
+    void requireBest(Survey survey, Sighting now, Gtids taken) throws Stall {
+        if (System.nanoTime() - earlierNanos < PROBATION.toNanos()) {
+            return;
         }
+        Predicate<Sighting> keepsUp =
+                seen -> !earlier.isEmpty() && seen.executed().covers(earlier);
+        Sighting better = replicaIn(survey, now, taken)
+                .filter(keepsUp)
+                .filter(_ -> isDirect() || survey.after(read).filter(keepsUp).isEmpty())
+                .orElse(null);
+        if (better != null) {
+            throw Stall.movingOn(better + " can take over");
+        }
+        earlier = now.executed();
+        earlierNanos = System.nanoTime();
     }
 
-    /** A server streams on without a word, whatever it lacks. One that was promoted may yet apply the rest of what it had received. */
-    private static void prove(SourceDef source, Sighting primary, Sessions sessions, Place place)
-            throws IOException, Stall {
-        String remedy = ". To accept that they are lost, run ALTER SOURCE " + source.name() + " RESYNC";
-        Gtids lacking = place.taken().minus(primary.known());
-        if (!lacking.isEmpty()) {
-            String message = "a failover or restore erased commits that Freshet has taken: " + lacking + remedy;
-            throw lacking.from(primary.uuid()).isEmpty() ? Stall.stopped(message) : Stall.stoppedForGood(message);
-        }
-        if (!hasSameLast(primary, sessions, place)) {
-            throw Stall.stoppedForGood(
-                    "a failover or restore erased commits that Freshet has taken, and others have their GTIDs"
-                            + remedy);
-        }
-    }
-
-    /** A transaction that has been purged can't be compared. */
-    private static boolean hasSameLast(Sighting seen, Sessions sessions, Place place) throws IOException {
-        Place.Stamp last = place.last();
-        if (last == null || seen.purged().has(last.gtid())) {
-            return true;
-        }
-        try (Session session = sessions.open(seen.server(), seen.uuid(), TIMEOUT)) {
-            return Binlog.stampOf(last.gtid(), session).equals(last);
-        }
+    private Optional<Sighting> replicaIn(Survey survey, Sighting now, Gtids taken) {
+        return survey.replicaFor(taken, now, seen -> trust.mayRead(seen, now, taken));
     }
 }

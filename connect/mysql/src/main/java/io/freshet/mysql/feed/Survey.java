@@ -7,6 +7,7 @@ import io.freshet.mysql.server.Sighting;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -20,8 +21,9 @@ record Survey(List<Sighting> answering, List<String> silences) {
      * own which another lacks; if none has, the only one that doesn't replicate; and else the last primary.
      *
      * @param taken by the stream, before the servers were asked
+     * @param deposed the UUIDs of former primaries, whose commits may be those that a failover lost
      */
-    Sighting primary(Gtids taken, Predicate<Sighting> wasPrimary) throws Stall {
+    Sighting primary(Gtids taken, Predicate<Sighting> wasPrimary, Set<String> deposed) throws Stall {
         List<Sighting> writable = those(answering, seen -> seen.writable() && seen.equals(firstWith(seen.uuid())));
         if (writable.isEmpty()) {
             throw Stall.waiting(
@@ -35,24 +37,24 @@ record Survey(List<Sighting> answering, List<String> silences) {
         }
         List<Sighting> whole = preferring(able, seen -> seen.known().covers(taken));
         List<Sighting> ahead = those(
-                whole,
-                seen -> whole.stream()
-                        .anyMatch(other -> !other.known().covers(seen.executed().from(seen.uuid()))));
+                able, seen -> able.stream().anyMatch(other -> !other.known().covers(seen.own(seen.executed()))));
         List<Sighting> best = ahead.isEmpty()
                 ? preferring(preferring(whole, seen -> !seen.settings().replicates()), wasPrimary)
                 : ahead;
-        if (best.size() != 1) {
+        if (best.size() != 1
+                || (able.size() > 1 && deposed.contains(best.getFirst().uuid()))) {
             throw Stall.waiting("several listed servers take writes: set read_only on all but the primary");
         }
         return best.getFirst();
     }
 
     /** The furthest replica that can go on from a set of transactions, once it has them. */
-    Optional<Sighting> replicaFor(Gtids taken, Sighting primary) {
+    Optional<Sighting> replicaFor(Gtids taken, Sighting primary, Predicate<Sighting> isTrusted) {
         return answering.stream()
                 .filter(seen -> isSoundReplica(seen, primary))
                 .filter(seen -> taken.covers(seen.purged())
                         && taken.covers(seen.executed().from(seen.uuid())))
+                .filter(isTrusted)
                 .max(Comparator.comparingLong(seen -> seen.executed().size()));
     }
 
@@ -68,7 +70,8 @@ record Survey(List<Sighting> answering, List<String> silences) {
                 && !seen.uuid().equals(primary.uuid())
                 && seen.settings().objections().isEmpty()
                 && seen.settings().asReplica().isEmpty()
-                && ahead.equals(ahead.from(primary.uuid()));
+                && seen.settings().foldsNames() == primary.settings().foldsNames()
+                && ahead.equals(primary.own(ahead));
     }
 
     private static List<Sighting> those(List<Sighting> all, Predicate<Sighting> test) {

@@ -2,14 +2,7 @@ package io.freshet.mysql.log;
 
 import com.github.luben.zstd.ZstdInputStream;
 import com.github.shyiko.mysql.binlog.GtidSet;
-import com.github.shyiko.mysql.binlog.event.GtidEventData;
-import com.github.shyiko.mysql.binlog.event.GtidTaggedEventData;
-import com.github.shyiko.mysql.binlog.event.MySqlGtid;
-import com.github.shyiko.mysql.binlog.event.deserialization.GtidEventDataDeserializer;
-import com.github.shyiko.mysql.binlog.event.deserialization.GtidTaggedEventDataDeserializer;
-import com.github.shyiko.mysql.binlog.io.ByteArrayInputStream;
 import com.github.shyiko.mysql.binlog.network.protocol.command.DumpBinaryLogGtidCommand;
-import io.freshet.mysql.server.Gtid;
 import io.freshet.mysql.server.Gtids;
 import io.freshet.mysql.server.Packets;
 import io.freshet.mysql.server.Session;
@@ -31,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 public final class Binlog implements AutoCloseable {
     /** The server says something each second, even while it passes over what the reader has. */
     private static final Duration SILENCE = Duration.ofSeconds(15);
-
-    private static final Duration SEARCH = Duration.ofMinutes(2);
 
     private static final String PREPARATION = """
             SET @source_binlog_checksum = 'CRC32', @master_binlog_checksum = 'CRC32', @source_heartbeat_period = 1000000000,
@@ -58,31 +49,6 @@ public final class Binlog implements AutoCloseable {
         session.send(new DumpBinaryLogGtidCommand(id, "", 4, new GtidSet(taken.toString())).toByteArray());
     }
 
-    /** Reads a transaction again, which the server must have executed and not purged. That uses the session up. */
-    public static Place.Stamp stampOf(Gtid wanted, Session session) throws IOException {
-        try (Binlog log = new Binlog(session, session.executed().minus(Gtids.of(wanted)))) {
-            for (long deadline = System.nanoTime() + SEARCH.toNanos(); System.nanoTime() - deadline < 0; ) {
-                Event event = log.next();
-                Place.Stamp stamp =
-                        event.type() == Event.GTID || event.type() == Event.TAGGED_GTID ? stampOf(event) : null;
-                if (stamp != null && stamp.gtid().equals(wanted)) {
-                    return stamp;
-                }
-            }
-            throw new IOException("it does not send the transaction " + wanted);
-        }
-    }
-
-    static Place.Stamp stampOf(Event event) throws IOException {
-        ByteArrayInputStream body = new ByteArrayInputStream(event.bytes());
-        if (event.type() == Event.GTID) {
-            GtidEventData plain = new GtidEventDataDeserializer().deserialize(body);
-            return stampOf(plain.getMySqlGtid(), plain.getOriginalCommitTimestamp());
-        }
-        GtidTaggedEventData tagged = new GtidTaggedEventDataDeserializer().deserialize(body);
-        return stampOf(tagged.getMySqlGtid(), tagged.getOriginalCommitTimestamp());
-    }
-
     Event next() throws IOException {
         while (true) {
             Event event = payload == null ? receive() : unpack(payload);
@@ -98,11 +64,6 @@ public final class Binlog implements AutoCloseable {
     public void close() throws IOException {
         session.close();
         closePayload();
-    }
-
-    private static Place.Stamp stampOf(MySqlGtid gtid, long micros) {
-        String series = gtid.getServerId() + (gtid.getTag() == null ? "" : ":" + gtid.getTag());
-        return new Place.Stamp(new Gtid(series, gtid.getTransactionId()), micros);
     }
 
     private Event receive() throws IOException {

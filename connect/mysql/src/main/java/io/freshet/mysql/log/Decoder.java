@@ -2,6 +2,7 @@ package io.freshet.mysql.log;
 
 import io.freshet.connect.api.Stall;
 import io.freshet.core.row.RowBuilder;
+import io.freshet.mysql.server.Charsets;
 import io.freshet.mysql.server.Gtid;
 import io.freshet.mysql.server.Gtids;
 import io.freshet.mysql.table.Followed;
@@ -13,7 +14,6 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -29,11 +29,17 @@ import org.slf4j.LoggerFactory;
 public final class Decoder {
     /** What it needs of its connection. */
     public interface Context {
-        /** Throws if a transaction may not be taken from this server. */
-        void admit(Gtid next) throws Stall;
+        /** Throws if a transaction may not be taken from this server. It is asked at its start, and again if it proves empty. */
+        void admit(Header next, boolean isEmpty) throws Stall;
 
-        /** Gives the kept tables, and new copies of all others, once the server has executed these transactions. */
+        /** Gives those of the kept tables that are as they were, and new copies of all others, once the server has executed these. */
         Look describe(Tables kept, Gtids executed) throws IOException, InterruptedException;
+
+        /** Throws if this server's table, and not the primary's, may be why its log has other columns. */
+        void admitMisfit() throws Stall;
+
+        /** The log has a change whose cascades it lacks. */
+        void onUnloggedCascades();
 
         /** Ends the connection, whose successor must first describe these tables again. */
         Stall startAgain(Doubt doubt);
@@ -42,9 +48,10 @@ public final class Decoder {
     /**
      * Tables whose rows the stream may not account for.
      *
+     * @param vacated the names that may have passed to other tables
      * @param by their new copies must see these transactions
      */
-    public record Doubt(Set<String> tables, Gtids by, String reason) {}
+    public record Doubt(Set<String> tables, Predicate<String> vacated, Gtids by, String reason) {}
 
     /** The tables, as they were when the server had executed at least these transactions. */
     public record Look(Tables tables, Gtids after) {}
@@ -53,27 +60,32 @@ public final class Decoder {
 
     private static final Logger LOG = LoggerFactory.getLogger(Decoder.class);
     private static final String XA = "XA ";
+    private static final String AS_STATEMENT = "the log has a statement in place of its rows";
 
     private final String database;
     private final Outbox outbox;
     private final Context context;
+    private final Charsets charsets;
     private final Prepared prepared = new Prepared();
     private final Map<String, Copy> copies = new HashMap<>();
     private volatile Tables tables = Tables.NONE;
 
+    private Set<String> cascading = Set.of();
     private Gtids lookedAfter = Gtids.NONE;
 
     // Of the transaction that is being read.
     private final Long2ObjectMap<TableMap> maps = new Long2ObjectOpenHashMap<>();
     private final Set<String> written = new HashSet<>();
     private final RowBuilder edits = new RowBuilder();
-    private Place.@Nullable Stamp stamp;
+    private @Nullable Header header;
     private @Nullable String preparing;
     private boolean hasBegun;
+    private boolean isEmpty;
     private boolean counts;
     private long bytes;
 
-    public Decoder(String database, Tables tables, Outbox outbox, Context context) {
+    public Decoder(String database, Tables tables, Outbox outbox, Context context, Charsets charsets) {
+        this.charsets = charsets;
         this.database = database;
         this.outbox = outbox;
         this.context = context;
@@ -85,10 +97,14 @@ public final class Decoder {
         return tables;
     }
 
-    /** Returns only by an exception. */
-    public void read(Binlog log, List<Doubt> doubts) throws IOException, Stall, InterruptedException {
-        for (Doubt doubt : doubts) {
-            describe(doubt);
+    /**
+     * Returns only by an exception.
+     *
+     * @param first is dealt with before the log is read
+     */
+    public void read(Binlog log, @Nullable Doubt first) throws IOException, Stall, InterruptedException {
+        if (first != null) {
+            describe(first);
         }
         while (true) {
             accept(log.next());
@@ -96,8 +112,12 @@ public final class Decoder {
     }
 
     private void accept(Event event) throws IOException, Stall, InterruptedException {
+        if (event.isBetweenTransactions()) {
+            return;
+        }
+        isEmpty &= event.type() == Event.QUERY;
         switch (event.type()) {
-            case Event.GTID, Event.TAGGED_GTID -> begin(Binlog.stampOf(event));
+            case Event.GTID, Event.TAGGED_GTID -> begin(Header.of(event));
             case Event.QUERY -> onStatement(event);
             case Event.XID -> commit();
             case Event.XA_PREPARE -> onPrepare(event.body().get() != 0);
@@ -107,21 +127,15 @@ public final class Decoder {
                     Event.DELETE_ROWS,
                     Event.PARTIAL_UPDATE_ROWS,
                     Event.EXECUTE_LOAD -> onChange(event);
-            case Event.PAYLOAD, Event.INCIDENT -> {
-                doubt(
-                        _ -> true,
-                        event.type() == Event.PAYLOAD
-                                ? "a compressed transaction is too big"
-                                : "the log has lost events");
+            case Event.PAYLOAD -> {
+                doubt(Effect.ON_ALL_ROWS, "a compressed transaction is too big");
                 commit();
             }
-            case Event.STOP,
-                    Event.ROTATE,
-                    Event.FORMAT,
-                    Event.PREVIOUS_GTIDS,
-                    Event.HEARTBEAT,
-                    Event.HEARTBEAT_V2,
-                    Event.VIEW_CHANGE -> {}
+            case Event.INCIDENT -> {
+                doubt(Effect.ANYTHING, "the log has lost events");
+                commit();
+            }
+            case Event.VIEW_CHANGE -> {}
             // These only go with a statement.
             case Event.INTVAR,
                     Event.RAND,
@@ -138,17 +152,21 @@ public final class Decoder {
         }
     }
 
-    private void begin(Place.Stamp next) throws IOException, Stall {
-        if (stamp != null || outbox.place().taken().has(next.gtid())) {
+    private void begin(Header next) throws IOException, Stall {
+        if (header != null || outbox.taken().has(next.gtid())) {
             throw new IOException("the log has the transaction " + next.gtid() + " out of place");
         }
-        context.admit(next.gtid());
-        stamp = next;
+        context.admit(next, false);
+        header = next;
+        isEmpty = true;
     }
 
-    private void commit() throws IOException, InterruptedException {
-        outbox.commit(stamp(), counts ? edits : null, bytes);
-        stamp = null;
+    private void commit() throws IOException, Stall, InterruptedException {
+        if (isEmpty) {
+            context.admit(header(), true);
+        }
+        outbox.commit(header().stamp(), isEmpty, counts ? edits : null, bytes);
+        header = null;
         preparing = null;
         hasBegun = false;
         counts = false;
@@ -159,8 +177,9 @@ public final class Decoder {
     }
 
     private void onStatement(Event event) throws IOException, Stall, InterruptedException {
-        Statement statement = Statement.of(event);
-        String text = statement.text();
+        Query query = Query.of(event);
+        String text = query.raw();
+        isEmpty &= text.equals("BEGIN") || text.equals("COMMIT");
         if (text.equals("BEGIN")) {
             hasBegun = true;
         } else if (text.equals("COMMIT")) {
@@ -172,32 +191,16 @@ public final class Decoder {
         } else {
             // The log has a rollback only if the transaction also wrote to a table that can't take one.
             if (text.startsWith("ROLLBACK")) {
-                doubt(written::contains, "a transaction was rolled back after it was logged");
+                doubt(Effect.changing(written::contains), "a transaction was rolled back after it was logged");
             } else {
-                follow(statement.effectOn(database));
+                Effect effect = query.effectOn(database, charsets).orElse(null);
+                if (effect != null) {
+                    doubt(effect, hasBegun ? AS_STATEMENT : "of DDL");
+                }
             }
             if (!hasBegun || text.equals("ROLLBACK")) {
                 commit();
             }
-        }
-    }
-
-    private void follow(Statement.Effect effect) throws IOException, Stall, InterruptedException {
-        switch (effect) {
-            case Statement.Effect.None _ -> {}
-            case Statement.Effect.OnAll _ -> doubt(_ -> true, "the log has a statement in place of its rows");
-            case Statement.Effect.Rebuilt(Set<String> names) -> {
-                List<String> computed = tables.all().stream()
-                        .filter(Followed::storesGenerated)
-                        .map(Followed::name)
-                        .filter(name -> names.contains(name.toLowerCase(Locale.ROOT)))
-                        .toList();
-                if (!computed.isEmpty()) {
-                    doubt(computed::contains, "its generated columns may have been computed again");
-                }
-            }
-            case Statement.Effect.OnTables(Set<String> names) ->
-                doubt(name -> names.contains(name.toLowerCase(Locale.ROOT)), "of DDL");
         }
     }
 
@@ -231,7 +234,7 @@ public final class Decoder {
         preparing = null;
         hasBegun = true;
         if (events == null) {
-            doubt(_ -> true, "an XA transaction was committed whose rows were not kept");
+            doubt(Effect.ON_ALL_ROWS, "an XA transaction was committed whose rows were not kept");
             return;
         }
         for (Event event : events) {
@@ -243,7 +246,7 @@ public final class Decoder {
         if (preparing != null) {
             prepared.add(preparing, event);
         } else if (event.type() == Event.EXECUTE_LOAD) {
-            follow(new Statement.Effect.OnAll());
+            doubt(Effect.ON_ALL_ROWS, AS_STATEMENT);
         } else if (event.type() == Event.TABLE_MAP) {
             onTableMap(event.body());
         } else {
@@ -259,17 +262,24 @@ public final class Decoder {
             return;
         }
         counts = true;
-        if (copy.since.has(stamp().gtid())) {
+        if (copy.since.has(header().gtid())) {
             return;
         }
         if (copy.map.readLayout(body)) {
             maps.put(number, copy.map);
         } else {
-            doubt(copy.map.table().name()::equals, "the log has other columns for it than the catalog had");
+            context.admitMisfit();
+            doubt(
+                    Effect.changing(copy.map.table().name()::equals),
+                    "the log has other columns for it than the catalog had");
         }
     }
 
     private void onRows(Event event) throws IOException, Stall, InterruptedException {
+        if (!cascading.isEmpty() && event.type() != Event.WRITE_ROWS && !TableMap.logsCascades(event.body())) {
+            context.onUnloggedCascades();
+            doubt(Effect.changing(cascading::contains), "a server that doesn't log cascades has changed rows");
+        }
         int size = event.body().remaining();
         TableMap map = maps.get(TableMap.numberIn(event.body()));
         if (map == null) {
@@ -280,7 +290,7 @@ public final class Decoder {
                 || event.type() == Event.PARTIAL_UPDATE_ROWS
                 || !map.addEdits(event.type(), event.body(), edits)) {
             doubt(
-                    name::equals,
+                    Effect.changing(name::equals),
                     event.whole()
                             ? "a session logged only parts of its rows"
                             : "a row is too big to be read from the log");
@@ -295,27 +305,33 @@ public final class Decoder {
         }
     }
 
-    /** Copies that were begun after this transaction have it already. A description can't come in the middle of one's edits. */
-    private void doubt(Predicate<String> isDoubted, String reason) throws IOException, Stall, InterruptedException {
-        Gtid own = stamp().gtid();
-        Set<String> names = copies.entrySet().stream()
-                .filter(copy -> !copy.getValue().since.has(own))
-                .map(Map.Entry::getKey)
-                .filter(isDoubted)
-                .collect(Collectors.toSet());
-        Doubt doubt = new Doubt(names, outbox.place().taken().union(Gtids.of(own)), reason);
+    /**
+     * Copies that were begun after this transaction have it already, though they may have taken another table's identity. A description
+     * can't come in the middle of one's edits.
+     */
+    private void doubt(Effect effect, String reason) throws IOException, Stall, InterruptedException {
+        Gtid own = header().gtid();
+        Set<String> names = new HashSet<>();
+        copies.forEach((name, copy) -> {
+            boolean isChanged = effect.changes().test(name)
+                    || (copy.map.table().storesGenerated() && effect.rebuilds().test(name));
+            if (effect.vacates().test(name) || (isChanged && !copy.since.has(own))) {
+                names.add(name);
+            }
+        });
+        Doubt doubt = new Doubt(names, effect.vacates(), outbox.taken().union(Gtids.of(own)), reason);
         counts = true;
         if (names.isEmpty() && lookedAfter.has(own)) {
             return;
         }
         if (written.isEmpty()) {
             describe(doubt);
-            maps.values().removeIf(map -> names.contains(map.table().name()));
         } else if (!names.isEmpty()) {
             throw context.startAgain(doubt);
         }
     }
 
+    /** Whatever the doubt, every table's shape is compared with the catalog's. */
     private void describe(Doubt doubt) throws IOException, InterruptedException {
         List<Followed> kept = tables.all().stream()
                 .filter(table -> !doubt.tables.contains(table.name()))
@@ -323,31 +339,38 @@ public final class Decoder {
         Look look = context.describe(new Tables(0, kept, List.of()), doubt.by);
         Tables later = look.tables;
         lookedAfter = look.after;
-        if (!later.all().equals(tables.all()) || !later.leftOut().equals(tables.leftOut())) {
+        Set<Long> ids = tables.ids();
+        if (!later.ids().equals(ids) || !later.leftOut().equals(tables.leftOut())) {
             later.all().stream()
-                    .filter(table -> !kept.contains(table))
+                    .filter(table -> !ids.contains(table.id()))
                     .forEach(table -> LOG.info(
                             "Copying table {} of source {} afresh, because {}",
                             table.name(),
                             table.table().source(),
-                            doubt.reason));
+                            doubt.tables.contains(table.name()) ? doubt.reason : "it is new, or has another shape"));
             adopt(later);
-            outbox.describe(later);
+            outbox.describe(later, doubt.vacated);
         }
     }
 
     private void adopt(Tables later) {
-        copies.values().removeIf(copy -> !later.all().contains(copy.map.table()));
+        Set<Long> ids = later.ids();
+        copies.values().removeIf(copy -> !ids.contains(copy.map.table().id()));
+        maps.values().removeIf(map -> !ids.contains(map.table().id()));
         later.all()
                 .forEach(table -> copies.computeIfAbsent(
                         table.name(), _ -> new Copy(new TableMap(table), Gtids.parse(table.since()))));
+        cascading = later.all().stream()
+                .filter(Followed::cascades)
+                .map(Followed::name)
+                .collect(Collectors.toSet());
         tables = later;
     }
 
-    private Place.Stamp stamp() throws IOException {
-        if (stamp == null) {
+    private Header header() throws IOException {
+        if (header == null) {
             throw new IOException("the log has a transaction without a GTID");
         }
-        return stamp;
+        return header;
     }
 }

@@ -1,5 +1,7 @@
 package io.freshet.mysql.log;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.freshet.mysql.server.Packets;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -9,9 +11,8 @@ import java.util.Arrays;
  * One record of a binary log. Its body is valid until the next is read.
  *
  * @param whole false if it was too long to be kept, so that the body is only its start
- * @param ignorable whether the server says that a reader who doesn't know its type may pass it over
  */
-record Event(int type, ByteBuffer body, boolean whole, boolean ignorable) {
+record Event(int type, ByteBuffer body, boolean whole, int flags) {
     static final int QUERY = 2;
     static final int STOP = 3;
     static final int ROTATE = 4;
@@ -46,6 +47,7 @@ record Event(int type, ByteBuffer body, boolean whole, boolean ignorable) {
 
     private static final int FLAGS_AT = 17;
     private static final int IGNORABLE = 0x80;
+    private static final int ARTIFICIAL = 0x20;
 
     /** The one that has these bytes, header and all. */
     static Event of(byte[] data, int start, int end, boolean whole) {
@@ -54,7 +56,42 @@ record Event(int type, ByteBuffer body, boolean whole, boolean ignorable) {
                 ByteBuffer.wrap(data, start + HEADER_BYTES, end - start - HEADER_BYTES)
                         .order(ByteOrder.LITTLE_ENDIAN),
                 whole,
-                (data[start + FLAGS_AT] & IGNORABLE) != 0);
+                data[start + FLAGS_AT]);
+    }
+
+    /** Whether the server says that a reader who doesn't know its type may pass it over. */
+    boolean ignorable() {
+        return (flags & IGNORABLE) != 0;
+    }
+
+    /** Whether it is in no file, and only tells the reader where it is. */
+    boolean isMadeUp() {
+        return (flags & ARTIFICIAL) != 0;
+    }
+
+    /** Whether it says that this file comes next. A checksum may follow the name. */
+    boolean leadsTo(String file) {
+        byte[] name = file.getBytes(UTF_8);
+        int rest = body.remaining() - Long.BYTES - name.length;
+        return type == ROTATE
+                && (rest == 0 || rest == Integer.BYTES)
+                && body.slice(body.position() + Long.BYTES, name.length).equals(ByteBuffer.wrap(name));
+    }
+
+    boolean isHeader() {
+        return type == GTID || type == TAGGED_GTID;
+    }
+
+    /** Whether it is about the log itself. */
+    boolean isBetweenTransactions() {
+        return switch (type) {
+            case STOP, ROTATE, FORMAT, PREVIOUS_GTIDS, HEARTBEAT, HEARTBEAT_V2 -> true;
+            default -> false;
+        };
+    }
+
+    boolean says(String statement) {
+        return type == QUERY && Query.of(this).raw().equals(statement);
     }
 
     /** What is left of the body. */
@@ -63,6 +100,6 @@ record Event(int type, ByteBuffer body, boolean whole, boolean ignorable) {
     }
 
     Event copy() {
-        return new Event(type, ByteBuffer.wrap(bytes()).order(ByteOrder.LITTLE_ENDIAN), whole, ignorable);
+        return new Event(type, ByteBuffer.wrap(bytes()).order(ByteOrder.LITTLE_ENDIAN), whole, flags);
     }
 }

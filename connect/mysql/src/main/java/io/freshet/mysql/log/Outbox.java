@@ -1,6 +1,7 @@
 package io.freshet.mysql.log;
 
 import io.freshet.connect.api.Change;
+import io.freshet.connect.api.Cursor;
 import io.freshet.connect.api.Numbering;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.mysql.server.Gtids;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What one connection has decoded and capture has yet to take, with the positions that it has been given. Any thread may call it. */
@@ -27,11 +29,12 @@ public final class Outbox {
      * What is to be appended next.
      *
      * @param tables null unless they have been described again, which takes effect first
+     * @param vacated the names that may then have passed to other tables
      * @param after the position before the changes, if they have
      */
-    public record Batch(@Nullable Tables tables, long after, List<Change> changes) {}
+    public record Batch(@Nullable Tables tables, Predicate<String> vacated, long after, List<Change> changes) {}
 
-    private record Waiter(Gtids set, LongConsumer onPassed) {}
+    private record Waiter(Gtids set, LongConsumer onPassed, long sinceNanos) {}
 
     private final Numbering numbering;
     private final Recent recent = new Recent();
@@ -41,7 +44,16 @@ public final class Outbox {
 
     private final Deque<Gtids> wanted = new ArrayDeque<>();
     private final List<Waiter> waiters = new ArrayList<>();
-    private Place place;
+    private final List<String> witnesses;
+    private final Ledger.Counter counter = new Ledger.Counter();
+    private Gtids taken;
+    private Place.@Nullable Stamp last;
+    private final Place.@Nullable Run run;
+    private Ledger ledger;
+
+    /** What had been taken when the ledger was last brought up to date. */
+    private Gtids inLedger;
+
     private long bytes;
     private long openBytes;
     private long expected;
@@ -52,14 +64,34 @@ public final class Outbox {
     private boolean inPieces;
     private boolean due = true;
 
-    public Outbox(long head, Place place) {
+    /** @param witnesses the UUIDs of the servers that have all that it takes */
+    public Outbox(long head, Place place, List<String> witnesses) {
         this.numbering = new Numbering(head);
-        this.place = place;
-        batches.add(new Batch(null, head, new ArrayList<>()));
+        this.witnesses = witnesses;
+        this.taken = place.taken();
+        this.last = place.last();
+        this.ledger = place.ledger();
+        this.run = place.run();
+        this.inLedger = taken;
+        batches.add(new Batch(null, _ -> false, head, new ArrayList<>()));
     }
 
-    public synchronized Place place() {
-        return place;
+    public synchronized Gtids taken() {
+        return taken;
+    }
+
+    public synchronized Ledger.Tally debtOf(String uuid) {
+        return ledger.debtOf(uuid);
+    }
+
+    /** See {@link Ledger#settled}. It is logged with the next transaction. */
+    public synchronized void settle(String uuid, Ledger.Tally debt) {
+        ledger = ledger.settled(uuid, debt);
+    }
+
+    /** Whether a task has been waiting so long {@linkplain #whenPassed for a position}. */
+    public synchronized boolean keepsWaiting(Duration time) {
+        return !waiters.isEmpty() && System.nanoTime() - waiters.getFirst().sinceNanos > time.toNanos();
     }
 
     /** Has a batch come as soon as the stream has these. */
@@ -75,13 +107,13 @@ public final class Outbox {
 
     /** Gives a position that has all of these, as soon as there is one. */
     public synchronized void whenPassed(Gtids set, LongConsumer task) {
-        waiters.add(new Waiter(set, task));
+        waiters.add(new Waiter(set, task, System.nanoTime()));
         notePassed();
     }
 
     /** See {@link Recent#lastWith}. */
     public synchronized OptionalLong lastWith(Gtids set) {
-        return place.taken().covers(set) ? recent.lastWith(set, place.taken()) : OptionalLong.empty();
+        return taken.covers(set) ? recent.lastWith(set, taken) : OptionalLong.empty();
     }
 
     /** Waits until a verdict or the size of the batch calls for it, but no longer than this. */
@@ -98,7 +130,7 @@ public final class Outbox {
         Batch batch = batches.remove();
         due = !batches.isEmpty();
         if (!due) {
-            batches.add(new Batch(null, numbering.head(), new ArrayList<>()));
+            batches.add(new Batch(null, _ -> false, numbering.head(), new ArrayList<>()));
             bytes = 0;
             notifyAll();
         }
@@ -112,9 +144,9 @@ public final class Outbox {
     }
 
     /** It takes a position, since a view that it freezes would otherwise be at one that has the DDL. */
-    synchronized void describe(Tables tables) {
+    synchronized void describe(Tables tables, Predicate<String> vacated) {
         closeCommits();
-        batches.add(new Batch(tables, numbering.head(), new ArrayList<>()));
+        batches.add(new Batch(tables, vacated, numbering.head(), new ArrayList<>()));
         numbering.commit(0, new RowBuilder());
         moved = true;
         wake();
@@ -129,12 +161,15 @@ public final class Outbox {
     }
 
     /** @param edits null if it concerns no followed table */
-    synchronized void commit(Place.Stamp stamp, @Nullable RowBuilder edits, long size) throws InterruptedException {
+    synchronized void commit(Place.Stamp stamp, boolean isEmpty, @Nullable RowBuilder edits, long size)
+            throws InterruptedException {
         recent.add(stamp.gtid(), edits == null ? Recent.UNCOUNTED : numbering.head());
-        place = place.after(stamp);
+        taken = taken.union(Gtids.of(stamp.gtid()));
+        last = stamp;
+        counter.add(stamp, isEmpty);
         if (inPieces && edits != null) {
             batches.getLast().changes().add(numbering.piece(edits.toBytes()));
-            batches.getLast().changes().add(numbering.seal(0, place.toCursor()));
+            batches.getLast().changes().add(numbering.seal(0, cursor()));
             inPieces = false;
         } else if (edits != null) {
             numbering.commit(0, edits);
@@ -148,13 +183,19 @@ public final class Outbox {
         count(size + TRANSACTION_BYTES);
     }
 
+    private Cursor cursor() {
+        ledger = ledger.after(counter.take(taken.minus(inLedger)), witnesses);
+        inLedger = taken;
+        return new Place(taken, last, ledger, run).toCursor();
+    }
+
     private void notePassed() {
-        while (!wanted.isEmpty() && place.taken().covers(wanted.getFirst())) {
+        while (!wanted.isEmpty() && taken.covers(wanted.getFirst())) {
             wanted.removeFirst();
             wake();
         }
         waiters.removeIf(waiter -> {
-            boolean passed = place.taken().covers(waiter.set);
+            boolean passed = taken.covers(waiter.set);
             if (passed) {
                 waiter.onPassed.accept(numbering.head());
             }
@@ -174,7 +215,7 @@ public final class Outbox {
 
     private void closeCommits() {
         if (moved) {
-            batches.getLast().changes().add(numbering.take(place.toCursor()));
+            batches.getLast().changes().add(numbering.take(cursor()));
             moved = false;
             openBytes = 0;
         }

@@ -1,171 +1,129 @@
 package io.freshet.mysql.log;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.freshet.mysql.server.Packets;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Matcher;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** A statement that the log has as text. It is read only as far as it takes to say which tables it may have changed. In doubt that is all of them. */
+/**
+ * Reads a statement only as far as it takes to say which tables' rows it may have changed, since the catalog doesn't show that. One whose
+ * form is not known here may have changed them all.
+ */
 final class Statement {
-    /** What it may have done to a database. */
-    sealed interface Effect {
-        record None() implements Effect {}
-
-        /**
-         * It may have made tables, or let them be read, and changed these.
-         *
-         * @param names in lower case
-         */
-        record OnTables(Set<String> names) implements Effect {}
-
-        /**
-         * It may have written these tables again, which computes their stored generated columns under its session's settings.
-         *
-         * @param names in lower case
-         */
-        record Rebuilt(Set<String> names) implements Effect {}
-
-        record OnAll() implements Effect {}
-    }
-
-    /** A comment that starts with {@code /*!} is run. Under {@code ANSI_QUOTES} a string in double quotes is a name. */
-    private static final Pattern TOKEN = Pattern.compile("""
-            (?<skipped>\\s++|/\\*!\\d*+|\\*/|/\\*.*?\\*/|(?:\\#|--\\s)[^\\n]*+)
-            |`(?<name>(?:[^`]++|``)*+)`|"(?<quoted>(?:[^"]++|"")*+)"|'(?:[^'\\\\]++|\\\\.|'')*+'|[\\w$\\x{80}-\\x{10FFFF}]++|.""", Pattern.DOTALL | Pattern.COMMENTS);
-
-    /** No statement that names tables needs more. An insert may have millions. */
-    private static final int MOST_TOKENS = 100_000;
-
-    private static final Pattern HARMLESS = Pattern.compile(
-            "(analyze|flush|savepoint|set (password|default role)|rename user"
+    private static final Pattern ON_NO_ROWS = Pattern.compile(
+            "(analyze|flush|grant|revoke|set (password|default role)|rename user"
                     + "|(create|alter) (database|schema)|alter instance|create (or replace )?(algorithm|definer|sql security|view)"
-                    + "|alter (algorithm|definer|sql security)|drop temporary"
-                    + "|(create|alter|drop) (undo )?(user|role|view|trigger|procedure|function|event|library|tablespace|spatial)) .*");
+                    + "|alter (algorithm|definer|sql security)|(create|drop) temporary"
+                    + "|(create|alter|drop) (undo )?(user|role|view|trigger|procedure|function|event|library|tablespace|spatial reference)) .*");
 
     /** Parts of {@code ALTER TABLE} that change no value, column or primary key. */
-    private static final Pattern HARMLESS_CLAUSE =
-            Pattern.compile("(add (unique|fulltext|spatial|index|key)( [^ ()]+)* \\(.*\\)( using \\w+| (in)?visible)*"
+    private static final Pattern HARMLESS_CLAUSE = Pattern.compile(
+            "(add ((constraint( [^ ()]+)? )?unique|fulltext|spatial|index|key)( [^ ()]+)* \\(.*\\)( using \\w+| (in)?visible)*"
                     + "|(drop|alter) (index|key) [^ ]+( (in)?visible)?|rename (index|key) [^ ]+ to [^ ]+"
                     + "|(algorithm|lock|auto_increment|comment)( =)? [^ ]+|(enable|disable) keys|force) ");
 
-    /** @param word as a keyword is matched: in lower case, and only a mark for a quoted name or a string */
-    private record Token(String word, String name) {}
-
-    private final String database;
-    private final String text;
-    private final boolean whole;
-    private final List<Token> tokens = new ArrayList<>();
+    private final Tokens tokens;
+    private final String words;
+    private final String own;
+    private final boolean isInOwn;
 
     /** @param database the session's default, or empty */
-    Statement(String database, String text, boolean whole) {
-        this.database = database;
-        this.text = text;
-        this.whole = whole;
+    Statement(String database, Tokens tokens, String followed) {
+        this.tokens = tokens;
+        this.words = tokens.words(0, tokens.size());
+        this.own = followed.toLowerCase(Locale.ROOT);
+        this.isInOwn = database.equalsIgnoreCase(followed);
     }
 
-    static Statement of(Event event) {
-        ByteBuffer body = event.body();
-        int start = body.position();
-        int nameLength = Byte.toUnsignedInt(body.get(start + 8));
-        int name = start + 13 + Short.toUnsignedInt(body.getShort(start + 11));
-        int text = name + nameLength + 1;
-        return new Statement(
-                new String(Packets.arrayOf(body), name, nameLength, UTF_8),
-                new String(Packets.arrayOf(body), text, body.limit() - text, UTF_8),
-                event.whole());
+    /**
+     * Empty if it can have changed neither a table nor the catalog.
+     *
+     * @param readable false if only its first words can be relied on
+     */
+    Optional<Effect> effect(boolean readable) {
+        if (words.startsWith("savepoint ")) {
+            return Optional.empty();
+        }
+        if (ON_NO_ROWS.matcher(words).matches()) {
+            return Optional.of(Effect.NO_DOUBT);
+        }
+        if (!readable || !tokens.isWhole()) {
+            return Optional.of(words.matches("(drop|rename|alter) .*") ? Effect.ANYTHING : Effect.ON_ALL_ROWS);
+        }
+        return isOfHost() ? Optional.empty() : Optional.of(effectOfReadable());
     }
 
-    /** The server itself writes those that begin and end transactions, always alike. */
-    String text() {
-        return text;
+    /** A trigger, a view or a function can lead to any table. Hosts write to the system's own, which have none. */
+    private boolean isOfHost() {
+        return !isInOwn
+                && words.matches("(insert( ignore)? into|replace into|update|delete from) (mysql|`) \\. .*")
+                && tokens.name(places(at -> tokens.is(at + 1, ".")).findFirst().orElseThrow())
+                        .equals("mysql")
+                && !has(at -> tokens.name(at).equals(own));
     }
 
-    Effect effectOn(String followed) {
-        String own = followed.toLowerCase(Locale.ROOT);
-        boolean readable = tokenize() && whole;
-        String words = words(0, tokens.size());
-        if (HARMLESS.matcher(words).matches()) {
-            return new Effect.None();
-        }
-        if (words.matches("(optimize|create (unique |fulltext |spatial )?index) .*")) {
-            return rebuilt(own);
-        }
-        if (words.matches("(grant|revoke) .*")) {
-            return new Effect.OnTables(Set.of());
-        }
-        // The client's character set may be another.
-        if (!readable || text.indexOf('\uFFFD') >= 0) {
-            return new Effect.OnAll();
-        }
-        boolean concerned = database.equalsIgnoreCase(own) || tokens.stream().anyMatch(token -> token.name.equals(own));
+    private Effect effectOfReadable() {
+        Predicate<String> named = namesAt(at -> at > 0);
         if (words.matches("drop (database|schema) .*")) {
-            return tokens.getLast().name.equals(own) ? new Effect.OnAll() : new Effect.None();
+            return has(at -> at > 1 && tokens.name(at).equals(own)) ? Effect.ANYTHING : Effect.NO_DOUBT;
         }
-        if (words.matches("((create|alter|drop|rename|repair) tables?|truncate|drop index) .*")) {
-            return concerned ? effectOfDdl(words, own) : new Effect.None();
+        if (words.matches("(optimize|create (unique |fulltext |spatial )?index|drop index) .*")) {
+            return tokens.name(2).equals("primary") ? Effect.changing(named) : Effect.rebuilding(named);
         }
-        // A trigger, a view or a function can lead to any table. Hosts write to the system's own, which have none.
-        return !concerned
-                        && words.matches("(insert( ignore)? into|replace into|update|delete from) (mysql|`) \\. .*")
-                        && isOfSystem()
-                ? new Effect.None()
-                : new Effect.OnAll();
+        if (words.startsWith("create table ")) {
+            return tokens.is(2, "if") ? Effect.NO_DOUBT : Effect.changing(namesAt(this::followsTable));
+        }
+        if (words.startsWith("alter table ")) {
+            return effectOfAlter(namesAt(this::followsTable));
+        }
+        if (words.matches("(drop|rename) tables? .*")) {
+            return Effect.changing(named).vacating(namesAt(at -> at > 1));
+        }
+        return words.matches("(truncate|repair) .*") ? Effect.changing(named) : Effect.ON_ALL_ROWS;
     }
 
-    private boolean isOfSystem() {
-        return tokens.get(indexOf(".") - 1).name.equals("mysql");
-    }
-
-    private Effect effectOfDdl(String words, String own) {
-        if (words.startsWith("create")) {
-            return new Effect.OnTables(Set.of());
+    private Effect effectOfAlter(Predicate<String> altered) {
+        if (hasOnlyHarmlessClauses()) {
+            return Effect.rebuilding(altered);
         }
-        if (words.startsWith("drop index") && !tokens.get(2).name.equals("primary")) {
-            return rebuilt(own);
+        IntPredicate renames = at -> tokens.is(at, "rename")
+                && !(tokens.is(at + 1, "column") || tokens.is(at + 1, "index") || tokens.is(at + 1, "key"));
+        if (!has(renames)) {
+            return Effect.changing(altered);
         }
-        if (!words.startsWith("alter")) {
-            return new Effect.OnTables(namesAt(IntStream.range(1, tokens.size()), own));
-        }
-        return hasOnlyHarmlessClauses()
-                ? rebuilt(own)
-                : new Effect.OnTables(namesAt(
-                        IntStream.range(2, tokens.size())
-                                .filter(at ->
-                                        isWord(at - 1, "table") || (isWord(at - 1, ".") && isWord(at - 3, "table"))),
-                        own));
+        // The new name may follow TO and its database's.
+        return Effect.changing(altered)
+                .vacating(altered.or(namesAt(at -> IntStream.range(at - 4, at).anyMatch(renames))));
     }
 
-    private Effect rebuilt(String own) {
-        return new Effect.Rebuilt(namesAt(IntStream.range(1, tokens.size()), own));
+    private boolean followsTable(int at) {
+        return tokens.is(at - 1, "table") || (tokens.is(at - 1, ".") && tokens.is(at - 3, "table"));
     }
 
-    private Set<String> namesAt(IntStream places, String own) {
-        return Set.copyOf(places.filter(at -> !isWord(at + 1, "."))
-                .filter(at ->
-                        isWord(at - 1, ".") ? tokens.get(at - 2).name.equals(own) : database.equalsIgnoreCase(own))
-                .mapToObj(at -> tokens.get(at).name)
-                .toList());
+    /** The followed database's tables that the words at some places may name, in any case. */
+    private Predicate<String> namesAt(IntPredicate wanted) {
+        Set<String> names = places(wanted)
+                .filter(at -> !tokens.is(at + 1, "."))
+                .filter(at -> tokens.is(at - 1, ".") ? tokens.name(at - 2).equals(own) : isInOwn)
+                .mapToObj(tokens::name)
+                .collect(Collectors.toSet());
+        return table -> names.contains(table.toLowerCase(Locale.ROOT));
     }
 
-    /** With a backslash, where a string ends depends on the session's {@code sql_mode}. */
     private boolean hasOnlyHarmlessClauses() {
-        if (text.contains("\\")
-                || tokens.stream().anyMatch(token -> token.name.equals("primary") || token.word.equals("partition"))) {
+        if (has(at -> tokens.name(at).equals("primary") || tokens.is(at, "partition"))) {
             return false;
         }
-        int start = isWord(3, ".") ? 5 : 3;
+        int start = tokens.is(3, ".") ? 5 : 3;
         int depth = 0;
         for (int at = start; at <= tokens.size(); at++) {
-            depth += isWord(at, "(") ? 1 : isWord(at, ")") ? -1 : 0;
-            if (at == tokens.size() || (depth == 0 && isWord(at, ","))) {
-                if (!HARMLESS_CLAUSE.matcher(words(start, at)).matches()) {
+            depth += tokens.is(at, "(") ? 1 : tokens.is(at, ")") ? -1 : 0;
+            if (at == tokens.size() || (depth == 0 && tokens.is(at, ","))) {
+                if (!HARMLESS_CLAUSE.matcher(tokens.words(start, at)).matches()) {
                     return false;
                 }
                 start = at + 1;
@@ -174,38 +132,11 @@ final class Statement {
         return true;
     }
 
-    /** Returns false if there are too many. */
-    private boolean tokenize() {
-        Matcher token = TOKEN.matcher(text);
-        tokens.clear();
-        while (tokens.size() < MOST_TOKENS && token.find()) {
-            if (token.group("skipped") == null) {
-                String plain = token.group().toLowerCase(Locale.ROOT);
-                String mark = plain.substring(0, 1);
-                boolean isName = token.group("name") != null || token.group("quoted") != null;
-                tokens.add(
-                        isName
-                                ? new Token(
-                                        "`",
-                                        plain.substring(1, plain.length() - 1).replace(mark + mark, mark))
-                                : mark.equals("'") ? new Token(mark, "") : new Token(plain, plain));
-            }
-        }
-        return tokens.size() < MOST_TOKENS;
+    private boolean has(IntPredicate wanted) {
+        return places(wanted).findAny().isPresent();
     }
 
-    /** Each is followed by a space. */
-    private String words(int from, int to) {
-        StringBuilder words = new StringBuilder();
-        tokens.subList(from, to).forEach(token -> words.append(token.word).append(' '));
-        return words.toString();
-    }
-
-    private int indexOf(String word) {
-        return tokens.stream().map(Token::word).toList().indexOf(word);
-    }
-
-    private boolean isWord(int at, String word) {
-        return at >= 0 && at < tokens.size() && tokens.get(at).word.equals(word);
+    private IntStream places(IntPredicate wanted) {
+        return IntStream.range(0, tokens.size()).filter(wanted);
     }
 }

@@ -37,6 +37,9 @@ final class TableMap {
     private static final int STRING = 254;
     private static final int GEOMETRY = 255;
 
+    private static final int FLAGS_AT = 6;
+    private static final int USE_SQL_FOREIGN_KEY = 1 << 4;
+
     private static final int DIGITS_IN_A_GROUP = 9;
     private static final int[] BYTES_FOR_DIGITS = {0, 1, 1, 2, 2, 3, 3, 4, 4};
 
@@ -60,6 +63,11 @@ final class TableMap {
     /** Reads the number by which a transaction's events know a table, with which they all begin. */
     static long numberIn(ByteBuffer body) {
         return body.getLong() << Short.SIZE >>> Short.SIZE;
+    }
+
+    /** Whether the session whose rows these are had cascades done above InnoDB, where they are logged. Replicas keep that mark. */
+    static boolean logsCascades(ByteBuffer body) {
+        return (body.getShort(body.position() + FLAGS_AT) & USE_SQL_FOREIGN_KEY) != 0;
     }
 
     /** Reads the name of the database, and then that of the table. */

@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.StringJoiner;
 import java.util.TreeMap;
@@ -22,6 +21,9 @@ public final class Gtids {
 
     /** In {@code gtid_owned} each number has its thread's behind it. */
     private static final Pattern RANGE = Pattern.compile("([1-9][0-9]{0,18})(?:-([0-9]{1,19}))?(?:#[0-9]+)?");
+
+    /** That variable also has no comma between one thread's number and the next UUID. */
+    private static final Pattern BETWEEN_SERVERS = Pattern.compile(",|(?<=#[0-9]{1,20})(?=" + UUID + ")");
 
     private interface Rule {
         boolean keeps(boolean inOwn, boolean inOther);
@@ -45,8 +47,7 @@ public final class Gtids {
      */
     public static Gtids parse(String text) {
         Gtids all = NONE;
-        for (String entry :
-                text.isBlank() ? new String[0] : text.toLowerCase(Locale.ROOT).split(",", -1)) {
+        for (String entry : text.isBlank() ? new String[0] : BETWEEN_SERVERS.split(text.toLowerCase(Locale.ROOT), -1)) {
             String[] parts = entry.strip().split(":", -1);
             String series = parts[0];
             boolean whole = false;
@@ -102,14 +103,11 @@ public final class Gtids {
         return new Gtids(new TreeMap<>(edges.subMap(uuid, uuid + ";")));
     }
 
-    /** The highest of this series, or if it has none, of any. */
-    public Optional<Gtid> last(String preferred) {
-        if (isEmpty()) {
-            return Optional.empty();
-        }
-        String series = edges.containsKey(preferred) ? preferred : edges.lastKey();
-        long[] own = edgesOf(series);
-        return Optional.of(new Gtid(series, own[own.length - 1] - 1));
+    /** The highest of each series. */
+    public Gtids highest() {
+        SortedMap<String, long[]> highest = new TreeMap<>(edges);
+        highest.replaceAll((_, own) -> new long[] {own[own.length - 1] - 1, own[own.length - 1]});
+        return new Gtids(highest);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.freshet.mysql.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.github.shyiko.mysql.binlog.network.ServerException;
 import com.github.shyiko.mysql.binlog.network.protocol.ErrorPacket;
 import io.freshet.core.Check;
@@ -20,10 +22,19 @@ public final class Packets {
     private static final int USUAL_BYTES = 64 << 10;
     private static final int NULL = 0xFB;
 
+    /** The length of a value that {@link #nextRow} has left out. The server never begins a value with its mark. */
+    public static final int TOO_LONG = -2;
+
+    private static final int LEFT_OUT = 0xFF;
+
     private final DataInputStream in;
     private final byte[] header = new byte[Integer.BYTES];
     private ByteBuffer message = allocate(USUAL_BYTES);
     private boolean cutShort;
+
+    // Of the packet that is being read.
+    private int left;
+    private boolean isLast;
 
     Packets(InputStream in) {
         this.in = new DataInputStream(new BufferedInputStream(in, USUAL_BYTES));
@@ -34,6 +45,7 @@ public final class Packets {
         int first = Byte.toUnsignedInt(from.get());
         return switch (first) {
             case NULL -> -1;
+            case LEFT_OUT -> TOO_LONG;
             case 0xFC -> Short.toUnsignedInt(from.getShort());
             case 0xFD -> Short.toUnsignedInt(from.getShort()) | Byte.toUnsignedInt(from.get()) << Short.SIZE;
             case 0xFE -> from.getLong();
@@ -41,23 +53,62 @@ public final class Packets {
         };
     }
 
+    /** Reads a row's next value, which must be there. */
+    public static byte[] value(ByteBuffer row) throws IOException {
+        long length = packed(row);
+        if (length < 0) {
+            throw new IOException("a value of a key is too long");
+        }
+        byte[] value = new byte[(int) length];
+        row.get(value);
+        return value;
+    }
+
+    /** Reads it as text, in which NULL is empty. */
+    static String text(ByteBuffer row) {
+        int length = (int) Math.max(0, packed(row));
+        String text = new String(arrayOf(row), row.position(), length, UTF_8);
+        row.position(row.position() + length);
+        return text;
+    }
+
+    public static void skip(ByteBuffer row) {
+        int length = (int) Math.max(0, packed(row));
+        row.position(row.position() + length);
+    }
+
     /** Throws an error of the server's. */
     public ByteBuffer next() throws IOException {
-        message = message.capacity() > USUAL_BYTES * 16 ? allocate(USUAL_BYTES) : message.clear();
-        cutShort = false;
-        for (int length = FULL_PACKET; length == FULL_PACKET; ) {
-            in.readFully(header);
-            length = (header[0] & 0xFF) | (header[1] & 0xFF) << Byte.SIZE | (header[2] & 0xFF) << Short.SIZE;
-            int kept = Math.min(length, MOST_BYTES - message.position());
-            if (kept > message.remaining()) {
-                message = allocate(message.position() + kept).put(message.flip());
-            }
-            in.readFully(arrayOf(message), message.position(), kept);
-            message.position(message.position() + kept);
-            in.skipNBytes(length - kept);
-            cutShort |= kept < length;
+        begin();
+        return keepStart();
+    }
+
+    /** The same for a row of a result. A row of several packets loses those of its long values that don't fit in one, and keeps the rest. */
+    ByteBuffer nextRow() throws IOException {
+        begin();
+        if (isLast) {
+            return keepStart();
         }
-        requireNoError(arrayOf(message), message.position());
+        long room = FULL_PACKET + 1;
+        while (hasMore()) {
+            int start = message.position();
+            keep(1);
+            keep(
+                    switch (Byte.toUnsignedInt(message.get(start))) {
+                        case 0xFC -> 2;
+                        case 0xFD -> 3;
+                        case 0xFE -> Long.BYTES;
+                        default -> 0;
+                    });
+            long length = Math.max(0, packed(message.position(start)));
+            if (length > Math.max(room, USUAL_BYTES)) {
+                message.position(start).put((byte) LEFT_OUT);
+                pass(length);
+            } else {
+                keep((int) length);
+                room -= length;
+            }
+        }
         return message.flip();
     }
 
@@ -76,6 +127,64 @@ public final class Packets {
             ErrorPacket error = new ErrorPacket(Arrays.copyOfRange(message, 1, length));
             throw new ServerException(error.getErrorMessage(), error.getErrorCode(), error.getSqlState());
         }
+    }
+
+    private void begin() throws IOException {
+        message = message.capacity() > USUAL_BYTES * 16 ? allocate(USUAL_BYTES) : message.clear();
+        cutShort = false;
+        readHeader();
+    }
+
+    private ByteBuffer keepStart() throws IOException {
+        while (hasMore()) {
+            keep(Math.min(left, MOST_BYTES - message.position()));
+            cutShort |= left > 0;
+            pass(left);
+        }
+        requireNoError(arrayOf(message), message.position());
+        return message.flip();
+    }
+
+    private void readHeader() throws IOException {
+        in.readFully(header);
+        left = (header[0] & 0xFF) | (header[1] & 0xFF) << Byte.SIZE | (header[2] & 0xFF) << Short.SIZE;
+        isLast = left < FULL_PACKET;
+    }
+
+    /** Whether the message goes on. If so, some of it is {@link #left} in the present packet. */
+    private boolean hasMore() throws IOException {
+        if (left == 0 && !isLast) {
+            readHeader();
+        }
+        return left > 0;
+    }
+
+    private void keep(int bytes) throws IOException {
+        if (bytes > message.remaining()) {
+            message = allocate(message.position() + bytes + USUAL_BYTES).put(message.flip());
+        }
+        for (int wanted = bytes, step; wanted > 0; wanted -= step) {
+            step = stepFor(wanted);
+            in.readFully(arrayOf(message), message.position(), step);
+            message.position(message.position() + step);
+        }
+    }
+
+    private void pass(long bytes) throws IOException {
+        for (long wanted = bytes, step; wanted > 0; wanted -= step) {
+            step = stepFor(wanted);
+            in.skipNBytes(step);
+        }
+    }
+
+    /** Takes as many of these bytes as the present packet has. */
+    private int stepFor(long wanted) throws IOException {
+        if (!hasMore()) {
+            throw new IOException("a message ends within a value");
+        }
+        int step = (int) Math.min(wanted, left);
+        left -= step;
+        return step;
     }
 
     private static ByteBuffer allocate(int bytes) {

@@ -10,18 +10,28 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** One connection, for one thread. Any thread may close it. Values come as text, and strings in the bytes that their columns have. */
 public final class Session implements AutoCloseable {
     private static final byte QUERY = 3;
     private static final int MOST_COMMAND_BYTES = 0xFFFFFF - 1;
+    private static final int FIELDS_BEFORE_NAME = 4;
 
     public interface RowReader {
         /** Each value is a {@linkplain Packets#packed length} and its bytes. */
         void read(ByteBuffer row) throws IOException;
+    }
+
+    /** Opens sessions with one server. */
+    public interface Opener {
+        Session open() throws IOException;
     }
 
     private final Socket socket;
@@ -52,8 +62,26 @@ public final class Session implements AutoCloseable {
 
     /** NULL comes as an empty string. */
     public List<List<String>> rows(String sql) throws IOException {
-        send(sql);
-        return rows();
+        List<List<String>> rows = new ArrayList<>();
+        each(sql, row -> {
+            List<String> values = new ArrayList<>();
+            while (row.hasRemaining()) {
+                values.add(Packets.text(row));
+            }
+            rows.add(values);
+        });
+        return rows;
+    }
+
+    /** The same, by the names of the columns. */
+    public List<Map<String, String>> records(String sql) throws IOException {
+        List<Map<String, String>> records = new ArrayList<>();
+        eachNamed(sql, names -> row -> {
+            Map<String, String> values = new HashMap<>();
+            names.forEach(name -> values.put(name, Packets.text(row)));
+            records.add(values);
+        });
+        return records;
     }
 
     public String value(String sql) throws IOException {
@@ -61,8 +89,29 @@ public final class Session implements AutoCloseable {
     }
 
     public void each(String sql, RowReader reader) throws IOException {
+        eachNamed(sql, _ -> reader);
+    }
+
+    /** The reader is made for the names of the columns. */
+    public void eachNamed(String sql, Function<List<String>, RowReader> readers) throws IOException {
         send(sql);
-        read(reader);
+        long columns = Packets.packed(packets.next());
+        if (columns < 0) {
+            throw new IOException("the server asks for a file");
+        }
+        if (columns > 0) {
+            List<String> names = new ArrayList<>();
+            for (ByteBuffer column = packets.next(); !Packets.isEnd(column); column = packets.next()) {
+                for (int field = 0; field < FIELDS_BEFORE_NAME; field++) {
+                    Packets.skip(column);
+                }
+                names.add(Packets.text(column));
+            }
+            RowReader reader = readers.apply(names);
+            for (ByteBuffer row = packets.nextRow(); !Packets.isEnd(row); row = packets.nextRow()) {
+                reader.read(row);
+            }
+        }
     }
 
     /** The user's account, as a grant names it. */
@@ -83,12 +132,12 @@ public final class Session implements AutoCloseable {
     /**
      * Those that it has executed, and those of its own that it is committing. One that it only applies is owned from its start.
      *
-     * @param uuid the server's
+     * @param own gives those of a set that it can have committed first
      */
-    public Gtids begun(String uuid) throws IOException {
+    public Gtids begun(UnaryOperator<Gtids> own) throws IOException {
         List<String> sets =
                 rows("SELECT @@global.gtid_owned, @@global.gtid_executed").getFirst();
-        return Gtids.parse(sets.getFirst()).from(uuid).union(Gtids.parse(sets.getLast()));
+        return own.apply(Gtids.parse(sets.getFirst())).union(Gtids.parse(sets.getLast()));
     }
 
     /** Says whether the server has executed these, after waiting up to a second. */
@@ -125,37 +174,5 @@ public final class Session implements AutoCloseable {
     private void send(String sql) throws IOException {
         byte[] text = sql.getBytes(UTF_8);
         send(ByteBuffer.allocate(1 + text.length).put(QUERY).put(text).array());
-    }
-
-    private List<List<String>> rows() throws IOException {
-        List<List<String>> rows = new ArrayList<>();
-        read(row -> {
-            List<String> values = new ArrayList<>();
-            while (row.hasRemaining()) {
-                int length = (int) Math.max(0, Packets.packed(row));
-                values.add(new String(Packets.arrayOf(row), row.position(), length, UTF_8));
-                row.position(row.position() + length);
-            }
-            rows.add(values);
-        });
-        return rows;
-    }
-
-    private void read(RowReader reader) throws IOException {
-        long columns = Packets.packed(packets.next());
-        if (columns < 0) {
-            throw new IOException("the server asks for a file");
-        }
-        if (columns > 0) {
-            for (long skipped = 0; skipped <= columns; skipped++) {
-                packets.next();
-            }
-            for (ByteBuffer row = packets.next(); !Packets.isEnd(row); row = packets.next()) {
-                if (packets.wasCutShort()) {
-                    throw new IOException("a row has over " + (Packets.MOST_BYTES >> 20) + " MB");
-                }
-                reader.read(row);
-            }
-        }
     }
 }

@@ -3,6 +3,7 @@ package io.freshet.mysql.server;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -13,14 +14,21 @@ import java.util.stream.Stream;
  * @param objections why it can't be followed, each with what mends that
  * @param asReplica further ones, unless it is the primary
  * @param logsCascades whether its log has the rows that foreign keys change
- * @param replicates whether it receives another server's log, or is trying to
+ * @param logsAll false if it commits what no log will ever have
+ * @param foldsNames whether it keeps and logs tables' names in lower case
+ * @param isDurable whether InnoDB keeps through a crash all that the log does
+ * @param group the series in which its replication group commits, or empty
  */
 public record Settings(
         boolean isOfKnownVersion,
         List<String> objections,
         List<String> asReplica,
         boolean logsCascades,
-        boolean replicates) {
+        boolean logsAll,
+        boolean isDurable,
+        boolean foldsNames,
+        String group,
+        Channels channels) {
     private static final int ACCESS_DENIED = 1227;
 
     private record Need(String name, String value, String remedy) {
@@ -35,29 +43,30 @@ public record Settings(
             new Need("binlog_format", "ROW"),
             new Need("binlog_row_image", "FULL"),
             new Need("binlog_row_value_options", ""),
-            new Need("binlog_order_commits", "ON"));
+            new Need("binlog_order_commits", "ON"),
+            new Need(
+                    "group_replication_single_primary_mode",
+                    "ON",
+                    "run SELECT group_replication_switch_to_single_primary_mode()"));
 
     private static final List<Need> OF_REPLICAS = List.of(
             new Need("log_replica_updates", "ON", "start it with log_replica_updates=ON"),
             new Need(
                     "replica_preserve_commit_order",
                     "ON",
-                    "run STOP REPLICA; SET PERSIST replica_preserve_commit_order = ON; START REPLICA"));
+                    "run STOP REPLICA; SET PERSIST replica_preserve_commit_order = ON; START REPLICA"),
+            new Need("replica_skip_errors", "OFF", "start it without replica-skip-errors"),
+            new Need("replica_exec_mode", "STRICT"),
+            new Need("replica_type_conversions", ""));
 
     private static final String NAME_CASE = "lower_case_table_names";
     private static final String NATIVE_KEYS = "innodb_native_foreign_keys";
+    private static final String SYNCS = "innodb_flush_log_at_trx_commit";
+    private static final String GROUP = "group_replication_group_name";
 
-    /** The places of {@code Replicate_Do_DB} to {@code Replicate_Wild_Ignore_Table} in a replica's status. */
-    private static final int FIRST_FILTER = 12;
-
-    private static final int FILTERS = 6;
-
-    /** That of {@code Replica_IO_Running}. */
-    private static final int RECEIVER_RUNNING = 10;
-
-    public static Settings of(Session session, String database) throws IOException {
+    public static Settings of(Session session) throws IOException {
         String names = Stream.concat(
-                        Stream.of("version", NATIVE_KEYS, NAME_CASE),
+                        Stream.of("version", NATIVE_KEYS, NAME_CASE, SYNCS, GROUP),
                         Stream.concat(OF_ALL.stream(), OF_REPLICAS.stream()).map(Need::name))
                 .collect(Collectors.joining("', '", "('", "')"));
         Map<String, String> values = session.rows("SHOW GLOBAL VARIABLES WHERE Variable_name IN " + names).stream()
@@ -69,7 +78,11 @@ public record Settings(
                     List.of("is of version " + version + ", and Freshet follows MySQL 8.4 and 9"),
                     List.of(),
                     false,
-                    false);
+                    true,
+                    false,
+                    false,
+                    "",
+                    Channels.NONE);
         }
         List<String> objections = unmet(OF_ALL, values);
         List<String> asReplica = unmet(OF_REPLICAS, values);
@@ -77,19 +90,19 @@ public record Settings(
             objections.add(
                     "has " + NAME_CASE + " = 2, under which its log and its catalog may spell a name differently");
         }
-        List<List<String>> channels = List.of();
+        boolean logsAll = "ON".equals(values.get("log_bin"));
+        Channels channels = Channels.NONE;
         try {
             session.rows("SHOW REPLICAS");
-            for (List<String> status : session.rows("SHOW BINARY LOG STATUS")) {
-                if (!(status.get(2).isEmpty()
-                                || List.of(status.get(2).split(",", -1)).contains(database))
-                        || List.of(status.get(3).split(",", -1)).contains(database)) {
-                    objections.add(
-                            "leaves the database out of its log: start it without binlog-do-db and binlog-ignore-db");
-                }
+            // These go by a session's default database, so any of them can hide DDL on any table.
+            if (session.rows("SHOW BINARY LOG STATUS").stream()
+                    .anyMatch(
+                            status -> !status.get(2).isEmpty() || !status.get(3).isEmpty())) {
+                logsAll = false;
+                objections.add("leaves statements out of its log: start it without binlog-do-db and binlog-ignore-db");
             }
-            channels = session.rows("SHOW REPLICA STATUS");
-            if (channels.stream().anyMatch(Settings::hasFilters)) {
+            channels = Channels.of(session);
+            if (channels.filters() == Channels.Filters.ANY) {
                 asReplica.add("filters what it replicates: start it without the replicate-* options, or leave it out");
             }
         } catch (IOException e) {
@@ -105,15 +118,28 @@ public record Settings(
                 objections,
                 asReplica,
                 "OFF".equals(values.get(NATIVE_KEYS)),
-                channels.stream()
-                        .anyMatch(status -> !status.get(RECEIVER_RUNNING).equals("No")));
+                logsAll,
+                "1".equals(values.get(SYNCS)),
+                "1".equals(values.get(NAME_CASE)),
+                values.getOrDefault(GROUP, ""),
+                channels);
+    }
+
+    /** Whether it receives another server's log, or is trying to. */
+    public boolean replicates() {
+        return channels.running();
+    }
+
+    /** Those of a set that a server with these settings and this UUID can have committed first. */
+    public Gtids own(Gtids set, String uuid) {
+        return group.isEmpty() ? set.from(uuid) : set.from(uuid).union(set.from(group.toLowerCase(Locale.ROOT)));
     }
 
     /** Whether a stream that began under the other may go on. */
     public boolean isLike(Settings other) {
         return objections.equals(other.objections)
-                && asReplica.equals(other.asReplica)
-                && logsCascades == other.logsCascades;
+                && logsCascades == other.logsCascades
+                && isDurable == other.isDurable;
     }
 
     /** A setting that the server lacks has been fixed at the value that is needed. */
@@ -122,16 +148,5 @@ public record Settings(
                 .filter(need -> !values.getOrDefault(need.name(), need.value()).equals(need.value()))
                 .map(need -> "has " + need.name() + " = " + values.get(need.name()) + ": " + need.remedy())
                 .collect(Collectors.toCollection(ArrayList::new));
-    }
-
-    /** Hosts leave out tables of their own. Every other of these fields says what to take, and not what to leave. */
-    private static boolean hasFilters(List<String> status) {
-        for (int filter = 0; filter < FILTERS; filter++) {
-            String names = status.get(FIRST_FILTER + filter);
-            if (!names.isEmpty() && (filter % 2 == 0 || !names.matches("(mysql(\\.[^,]*)?(,|$))+"))) {
-                return true;
-            }
-        }
-        return false;
     }
 }

@@ -10,6 +10,7 @@ import java.util.List;
  *
  * @param known what it has executed, and what it is committing or applying
  * @param purged what its log no longer has
+ * @param channels as of now if it is read-only, and otherwise as of its settings
  * @param watch tells its lookout's sessions apart. A server can't be restored while one lasts.
  * @param atNanos when it was asked
  */
@@ -21,6 +22,7 @@ public record Sighting(
         Gtids known,
         Gtids purged,
         Settings settings,
+        Channels channels,
         long watch,
         long atNanos) {
 
@@ -31,16 +33,23 @@ public record Sighting(
                         "SELECT @@server_uuid, @@global.read_only, @@global.gtid_executed, @@global.gtid_purged")
                 .getFirst();
         Gtids executed = Gtids.parse(said.get(2));
+        boolean writable = said.get(1).equals("0");
         return new Sighting(
                 server,
                 said.get(0),
-                said.get(1).equals("0"),
+                writable,
                 executed,
                 executed.union(owned),
                 Gtids.parse(said.get(3)),
                 settings,
+                writable || !settings.objections().isEmpty() ? settings.channels() : Channels.of(session),
                 watch,
                 askedAt);
+    }
+
+    /** Those of a set that it can have committed first. */
+    public Gtids own(Gtids set) {
+        return settings.own(set, uuid);
     }
 
     /** Whether it is this server, with no break in between. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.shyiko.mysql.binlog.event.deserialization.AbstractRowsEventDataDeserializer;
+import io.freshet.connect.api.Edits;
 import io.freshet.core.SqlException;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.expr.SqlType;
@@ -12,14 +13,19 @@ import io.freshet.expr.value.Numerics;
 import io.freshet.expr.value.Utf8;
 import io.freshet.expr.value.ValueType;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.util.Arrays;
-import java.util.StringJoiner;
+import java.util.stream.IntStream;
 
 /** Reads one column's values, from a query's text and from the log's bytes. Both ways end in the same code, so they can't differ. */
 final class Cell {
-    /** MySQL's latin1 is this, but for the five bytes that it leaves undefined, which stand for themselves. */
-    private static final Charset WINDOWS = Charset.forName("windows-1252");
+    /** The UTF-8 for each byte of MySQL's latin1. That is Windows' code page, whose five undefined bytes stand for themselves. */
+    private static final byte[][] LATIN1 = IntStream.range(0, 1 << Byte.SIZE)
+            .mapToObj(code -> new String(new byte[] {(byte) code}, Charset.forName("windows-1252"))
+                    .replace('\uFFFD', (char) code)
+                    .getBytes(UTF_8))
+            .toArray(byte[][]::new);
 
     private static final int FIRST_YEAR = 1900;
 
@@ -104,10 +110,12 @@ final class Cell {
             }
             out.addText(column.labels().get((int) value - 1));
         } else if (column.kind() == Column.Kind.SET) {
-            StringJoiner members = new StringJoiner(",");
+            StringBuilder members = new StringBuilder();
             for (int bit = 0; bit < column.labels().size(); bit++) {
                 if ((value >>> bit & 1) == 1) {
-                    members.add(column.labels().get(bit));
+                    // MySQL writes no comma after an empty first member.
+                    members.append(members.isEmpty() ? "" : ",")
+                            .append(column.labels().get(bit));
                 }
             }
             out.addText(members.toString());
@@ -144,12 +152,19 @@ final class Cell {
         return true;
     }
 
-    private static byte[] fromLatin1(byte[] stored) {
-        char[] text = new String(stored, WINDOWS).toCharArray();
-        for (int i = 0; i < text.length; i++) {
-            text[i] = text[i] == '\uFFFD' ? (char) Byte.toUnsignedInt(stored[i]) : text[i];
+    private static byte[] fromLatin1(byte[] stored) throws Unheld {
+        long length = 0;
+        for (byte one : stored) {
+            length += LATIN1[Byte.toUnsignedInt(one)].length;
         }
-        return new String(text).getBytes(UTF_8);
+        if (length > Edits.MOST_ROW_BYTES) {
+            throw Unheld.tooBig(stored);
+        }
+        ByteBuffer text = ByteBuffer.allocate((int) length);
+        for (byte one : stored) {
+            text.put(LATIN1[Byte.toUnsignedInt(one)]);
+        }
+        return text.array();
     }
 
     private static void addJson(String text, RowBuilder out) throws Unheld {

@@ -81,6 +81,15 @@ public record Column(String name, Kind kind, int size, String collation, List<St
         };
     }
 
+    /** The same for a value as {@code SELECT *} shows it. */
+    public String literalOfShown(byte[] value) {
+        return switch (kind) {
+            case ENUM, SET -> "_binary X'" + HexFormat.of().formatHex(value) + "'";
+            case BITS -> Long.toUnsignedString(Bytes.big(value, 0, value.length));
+            default -> literalOf(value);
+        };
+    }
+
     boolean mayBeInKey() {
         return kind != Kind.LEFT_OUT && kind != Kind.FLOATING && kind != Kind.JSON;
     }

@@ -7,7 +7,6 @@ import io.freshet.connect.api.Description;
 import io.freshet.mysql.server.Session;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.TableDef;
-import io.freshet.plan.Upstream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +25,7 @@ import java.util.stream.Collectors;
 public record Describer(SourceDef source, boolean logsCascades) {
     private static final int MOST_NAME_BYTES = 63;
     private static final Set<Integer> DENIED = Set.of(1044, 1142, 1143);
+    private static final String UNREADABLE = "Freshet's user lacks SELECT on it";
 
     private static final String TABLES = """
             SELECT TABLE_NAME, ENGINE, TABLE_ROWS FROM information_schema.TABLES
@@ -54,26 +54,27 @@ public record Describer(SourceDef source, boolean logsCascades) {
         return source.servers().getFirst().database();
     }
 
-    /** The kept tables as they are, and a new copy of each other that the server has now. */
+    /** The tables that the server has now: those that are kept and have the same shape as they are, and a new copy of each other. */
     public Tables describe(Session session, Tables kept) throws IOException {
         String since = session.executed().toString();
         List<List<String>> listed = session.rows(about(TABLES));
         Map<String, List<List<String>>> columns = byTable(session, COLUMNS);
         Map<String, List<List<String>>> keys = byTable(session, KEYS);
         Map<String, List<List<String>>> cascades = byTable(session, CASCADES);
-        List<Followed> tables = new ArrayList<>(kept.all());
+        List<Followed> tables = new ArrayList<>();
+        Map<String, Followed> known = kept.byName();
         List<String> leftOut = new ArrayList<>();
         for (List<String> table : listed) {
             String name = table.getFirst();
-            boolean isNew = kept.named(name).isEmpty();
+            Followed before = known.get(name);
             try {
                 require(name.getBytes(UTF_8).length <= MOST_NAME_BYTES, "its name is too long");
                 require(table.get(1).equals("InnoDB"), "its engine is not InnoDB");
                 require(keys.containsKey(name), "it has no primary key");
                 require(
                         logsCascades || !cascades.containsKey(name),
-                        "MySQL doesn't log what its cascading foreign key changes. That takes version 9.6, with innodb_native_foreign_keys off");
-                require(!isNew || mayRead(session, name), "Freshet's user lacks SELECT on it");
+                        "MySQL doesn't log what its cascading foreign key changes. That takes version 9.6, with innodb_native_foreign_keys off, on every server that its changes pass");
+                require(before != null || mayRead(session, name), UNREADABLE);
                 Followed described = define(
                         table,
                         columns.getOrDefault(name, List.of()),
@@ -81,27 +82,17 @@ public record Describer(SourceDef source, boolean logsCascades) {
                         since,
                         cascades.containsKey(name),
                         leftOut);
-                tables.addAll(isNew ? List.of(described) : List.of());
+                if (before != null && before.isShapedLike(described) && before.cascades() == described.cascades()) {
+                    tables.add(before);
+                } else {
+                    require(before == null || mayRead(session, name), UNREADABLE);
+                    tables.add(described);
+                }
             } catch (Unfit e) {
-                leftOut.addAll(
-                        isNew ? List.of("table " + name + " is left out, because " + e.getMessage()) : List.of());
+                leftOut.add("table " + name + " is left out, because " + e.getMessage());
             }
         }
         return new Tables(kept.revision(), tables, leftOut);
-    }
-
-    static Upstream upstreamOf(long relation, List<ColumnDef> columns, boolean replaces) {
-        return new Upstream(
-                relation,
-                columns.stream()
-                        .map(column -> identityOf(relation, column.name()))
-                        .toList(),
-                0,
-                Upstream.COPYING,
-                replaces,
-                Upstream.Heirs.NONE,
-                null,
-                null);
     }
 
     private Followed define(
@@ -154,7 +145,12 @@ public record Describer(SourceDef source, boolean logsCascades) {
                                 keyNames.stream()
                                         .map(part -> ColumnDef.indexOf(own, part))
                                         .toList())
-                        .with(upstreamOf(relation, own, false)),
+                        .with(Identities.upstreamOf(
+                                relation,
+                                own.stream()
+                                        .map(column -> identityOf(relation, column.name()))
+                                        .toList(),
+                                false)),
                 columns,
                 keyParts.stream()
                         .map(part -> new Followed.KeyPart(

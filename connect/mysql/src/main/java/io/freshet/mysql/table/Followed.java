@@ -44,6 +44,10 @@ public record Followed(
                 .toList();
     }
 
+    public List<Column> keyColumns() {
+        return key.stream().map(part -> columns.get(part.column())).toList();
+    }
+
     /** Whether views may be reading it, so that a new snapshot gives them only the difference. */
     public boolean isCopiedBeside() {
         return table.copiedAt() != Upstream.COPYING;

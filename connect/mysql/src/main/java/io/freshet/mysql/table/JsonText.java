@@ -3,6 +3,7 @@ package io.freshet.mysql.table;
 import com.github.shyiko.mysql.binlog.event.deserialization.ColumnType;
 import com.github.shyiko.mysql.binlog.event.deserialization.json.JsonBinary;
 import com.github.shyiko.mysql.binlog.event.deserialization.json.JsonStringFormatter;
+import io.freshet.connect.api.Edits;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -16,6 +17,12 @@ final class JsonText extends JsonStringFormatter {
 
     private static final Base64.Encoder LINES = Base64.getMimeEncoder(76, new byte[] {'\n'});
 
+    /** A control character with no short escape is written with four digits. */
+    private static final int ESCAPE_BYTES = 6;
+
+    /** The least that its strings come to. */
+    private long stringBytes;
+
     static String of(byte[] stored) throws Unheld {
         // A NOT NULL column that was given no value.
         if (stored.length == 0) {
@@ -27,7 +34,20 @@ final class JsonText extends JsonStringFormatter {
         } catch (IOException e) {
             throw new Unheld("is no JSON that Freshet can read", new byte[0]);
         }
+        if (text.isTooLong()) {
+            throw Unheld.tooBig(new byte[0]);
+        }
         return text.getString();
+    }
+
+    @Override
+    public void value(String value) {
+        super.value(counted(value));
+    }
+
+    @Override
+    public void name(String name) {
+        super.name(counted(name));
     }
 
     @Override
@@ -59,5 +79,17 @@ final class JsonText extends JsonStringFormatter {
     @Override
     public void valueOpaque(ColumnType type, byte[] value) {
         value("base64:type" + type.getCode() + ":" + LINES.encodeToString(value));
+    }
+
+    /** Once the text is too long to be kept, no more of its strings are. */
+    private String counted(String string) {
+        stringBytes += string.chars()
+                .mapToLong(one -> one < ' ' && "\b\t\n\f\r".indexOf(one) < 0 ? ESCAPE_BYTES : 1)
+                .sum();
+        return isTooLong() ? "" : string;
+    }
+
+    private boolean isTooLong() {
+        return stringBytes > Edits.MOST_ROW_BYTES;
     }
 }

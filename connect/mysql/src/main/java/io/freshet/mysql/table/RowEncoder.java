@@ -2,7 +2,6 @@ package io.freshet.mysql.table;
 
 import io.freshet.connect.api.Edits;
 import io.freshet.connect.api.Keys;
-import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
 import io.freshet.expr.Datum;
@@ -19,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes one table's rows and keys. It is first told where a row's values are. It is for one thread. */
 public final class RowEncoder {
     private static final int NULL = -1;
+    private static final int SHORT_BYTES = 64;
 
     private final TableDef table;
 
@@ -122,17 +122,17 @@ public final class RowEncoder {
     public Slice row() {
         row.clear();
         for (int place = 0; place < columns.length; place++) {
+            int before = row.length();
+            int length = lengths[columns[place]];
             try {
-                if (row.length() + lengths[columns[place]] > Edits.MOST_ROW_BYTES) {
-                    refuse(
-                            place,
-                            SqlState.PROGRAM_LIMIT_EXCEEDED,
-                            "makes its row bigger than " + (Edits.MOST_ROW_BYTES >> 20) + " MB");
-                } else {
-                    add(place, row);
-                }
+                requireRoom(length != Packets.TOO_LONG && before + length <= Edits.MOST_ROW_BYTES);
+                add(place, row);
+                // A value can grow as it is converted. A short one is kept, since its error would be no shorter.
+                requireRoom(row.length() <= Math.max(Edits.MOST_ROW_BYTES, before + SHORT_BYTES));
             } catch (Unheld e) {
-                refuse(place, SqlState.FEATURE_NOT_SUPPORTED, String.valueOf(e.getMessage()));
+                row.truncate(before)
+                        .addError(Edits.absence(
+                                table, place, e.state(), e.getMessage() + ". Update or delete that row in MySQL"));
             }
         }
         return Slice.of(row);
@@ -149,7 +149,9 @@ public final class RowEncoder {
         }
     }
 
-    private void refuse(int place, SqlState state, String reason) {
-        row.addError(Edits.absence(table, place, state, reason + ". Update or delete that row in MySQL"));
+    private static void requireRoom(boolean fits) throws Unheld {
+        if (!fits) {
+            throw Unheld.tooBig(new byte[0]);
+        }
     }
 }

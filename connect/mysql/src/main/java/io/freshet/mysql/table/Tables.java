@@ -9,9 +9,9 @@ import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A database's tables, as the log keeps them.
@@ -27,18 +27,26 @@ public record Tables(long revision, List<Followed> all, List<String> leftOut) im
         return CODEC.decode(Check.notNull(origin.tables(), "the tables"));
     }
 
-    public Optional<Followed> named(String name) {
-        return all.stream().filter(table -> table.name().equals(name)).findFirst();
+    public Map<String, Followed> byName() {
+        return all.stream().collect(Collectors.toMap(Followed::name, table -> table));
+    }
+
+    public Set<Long> ids() {
+        return all.stream().map(Followed::id).collect(Collectors.toSet());
     }
 
     /** The next revision, with these tables. Those that this one has keep what capture has recorded of their copies. */
-    public Tables followedBy(Tables later) {
+    public Tables followedBy(Tables later, Identities identities) {
+        Map<String, Followed> known = byName();
         return new Tables(
                 revision + 1,
                 later.all.stream()
-                        .map(table -> named(table.name())
-                                .map(known -> known.id() == table.id() ? known : replacing(known.table(), table))
-                                .orElse(table))
+                        .map(table -> {
+                            Followed last = known.get(table.name());
+                            return last == null
+                                    ? identities.give(table, null, false)
+                                    : last.id() == table.id() ? last : replacing(last.table(), table, identities);
+                        })
                         .toList(),
                 later.leftOut);
     }
@@ -46,21 +54,14 @@ public record Tables(long revision, List<Followed> all, List<String> leftOut) im
     /**
      * For a new snapshot of them all. A table that is as it was keeps its id, so that its views take only the difference.
      *
-     * @param forgotten the catalog's tables, if views may hold rows of those that these never had; and otherwise none
+     * @param forgotten whether views may hold rows of the catalog's tables that these never had
      */
-    public Tables renewedAs(Tables present, long lastRevision, List<TableDef> forgotten) {
+    public Tables renewedAs(Tables present, boolean forgotten, Identities identities) {
+        Map<String, Followed> known = byName();
         return new Tables(
-                Math.max(revision, lastRevision) + 1,
+                Math.max(revision, identities.catalog().revisionOf(identities.source())) + 1,
                 present.all.stream()
-                        .map(table -> forgotten.stream()
-                                .filter(shown -> shown.name().equals(table.name()))
-                                .findFirst()
-                                .map(shown -> replacing(shown, table))
-                                .or(() -> named(table.name())
-                                        .map(known -> forgotten.isEmpty() && known.isShapedLike(table)
-                                                ? table.with(known.table())
-                                                : replacing(known.table(), table)))
-                                .orElse(table))
+                        .map(table -> renewed(table, known.get(table.name()), forgotten, identities))
                         .toList(),
                 present.leftOut);
     }
@@ -102,11 +103,26 @@ public record Tables(long revision, List<Followed> all, List<String> leftOut) im
         return CODEC.encode(this);
     }
 
-    private static Followed replacing(TableDef before, Followed table) {
+    private static Followed renewed(Followed table, @Nullable Followed last, boolean forgotten, Identities identities) {
+        TableDef shown = identities
+                .catalog()
+                .table(identities.source().name(), table.name())
+                .orElse(null);
+        if (forgotten && shown != null) {
+            return replacing(shown, table, identities);
+        }
+        if (last == null) {
+            // The tables that CREATE SOURCE defined may have been granted before the first snapshot.
+            return identities.give(
+                    table, identities.catalog().revisionOf(identities.source()) == 0 ? shown : null, false);
+        }
+        return !forgotten && last.isShapedLike(table) && !identities.lapses(table.name())
+                ? table.with(last.table())
+                : replacing(last.table(), table, identities);
+    }
+
+    private static Followed replacing(TableDef before, Followed table, Identities identities) {
         Upstream was = Check.notNull(before.upstream(), "the table's upstream");
-        boolean wasEverWhole = was.replaces() || was.copiedAt() != Upstream.COPYING;
-        return table.with(table.table()
-                .with(Describer.upstreamOf(
-                        table.table().relation(), table.table().columns(), wasEverWhole)));
+        return identities.give(table, before, was.replaces() || was.copiedAt() != Upstream.COPYING);
     }
 }

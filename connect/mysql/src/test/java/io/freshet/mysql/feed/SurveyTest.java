@@ -5,17 +5,26 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.catalog.ServerUrl;
 import io.freshet.connect.api.Stall;
+import io.freshet.mysql.server.Channels;
 import io.freshet.mysql.server.Gtids;
 import io.freshet.mysql.server.Settings;
 import io.freshet.mysql.server.Sighting;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Which server is the primary, when {@code read_only} doesn't tell. */
 class SurveyTest {
     private static final String A = "aaaaaaaa-0000-0000-0000-000000000000";
     private static final String B = "bbbbbbbb-0000-0000-0000-000000000000";
+    private static final String GROUP = "cccccccc-0000-0000-0000-000000000000";
+
+    @Test
+    void aMemberThatItsGroupHasLeftBehindIsNoPrimary() throws Stall {
+        assertThat(primary(A, writable(A, GROUP + ":1-5", false), writable(B, GROUP + ":1-6", false)))
+                .isEqualTo(B);
+    }
 
     @Test
     void aWritableReplicaIsNoPrimaryEvenIfItWasAskedLater() throws Stall {
@@ -46,19 +55,38 @@ class SurveyTest {
     @Test
     void aWritableReplicaDoesNotStandInForAPrimaryThatIsSilent() throws Stall {
         Survey survey = new Survey(List.of(writable(B, A + ":1-5", true)), List.of("a does not answer"));
-        assertThatThrownBy(() -> survey.primary(Gtids.NONE, seen -> seen.uuid().equals(A)))
+        assertThatThrownBy(() -> survey.primary(Gtids.NONE, seen -> seen.uuid().equals(A), Set.of()))
                 .hasMessageContainingAll("a does not answer", "STOP REPLICA");
-        assertThat(survey.primary(Gtids.NONE, seen -> seen.uuid().equals(B)).uuid())
+        assertThat(survey.primary(Gtids.NONE, seen -> seen.uuid().equals(B), Set.of())
+                        .uuid())
                 .isEqualTo(B);
+    }
+
+    @Test
+    void twoThatHaveBothWrittenAreWaitedOutThoughOnlyOneHasAllThatWasTaken() {
+        Survey survey = new Survey(
+                List.of(writable(A, A + ":1-6", false), writable(B, A + ":1-5," + B + ":1", false)), List.of());
+        assertThatThrownBy(() -> survey.primary(
+                        Gtids.parse(A + ":1-6"), seen -> seen.uuid().equals(A), Set.of()))
+                .hasMessageContaining("several listed servers take writes");
+    }
+
+    @Test
+    void aDeposedPrimaryDoesNotTakeOverByTheCommitsThatAFailoverLost() {
+        Survey survey = new Survey(List.of(writable(A, A + ":1-6", false), writable(B, A + ":1-5", false)), List.of());
+        assertThatThrownBy(() -> survey.primary(
+                        Gtids.parse(A + ":1-5"), seen -> seen.uuid().equals(B), Set.of(A)))
+                .hasMessageContaining("several listed servers take writes");
     }
 
     private static String primary(String last, Sighting... answering) throws Stall {
         return new Survey(List.of(answering), List.of())
-                .primary(Gtids.NONE, seen -> seen.uuid().equals(last))
+                .primary(Gtids.NONE, seen -> seen.uuid().equals(last), Set.of())
                 .uuid();
     }
 
     private static Sighting writable(String uuid, String executed, boolean replicates) {
+        Channels channels = new Channels(replicates, Channels.Filters.NONE, Gtids.NONE);
         return new Sighting(
                 new ServerUrl(uuid, 3306, "shop", "freshet", "", Map.of()),
                 uuid,
@@ -66,7 +94,8 @@ class SurveyTest {
                 Gtids.parse(executed),
                 Gtids.parse(executed),
                 Gtids.NONE,
-                new Settings(true, List.of(), List.of(), true, replicates),
+                new Settings(true, List.of(), List.of(), true, true, true, false, GROUP, channels),
+                channels,
                 0,
                 0);
     }

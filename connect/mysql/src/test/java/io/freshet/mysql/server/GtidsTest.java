@@ -21,7 +21,13 @@ class GtidsTest {
         Gtids set = Gtids.parse(B.toUpperCase(Locale.ROOT) + ":7#12:8#13,\n" + A + ":1-3:5:late:2");
         assertThat(set).hasToString(A + ":1-3:5," + A + ":late:2," + B + ":7-8");
         assertThat(set.from(A).size()).isEqualTo(5);
-        assertThat(set.last(A)).contains(new Gtid(A, 5));
+        assertThat(set.highest()).hasToString(A + ":5," + A + ":late:2," + B + ":8");
+    }
+
+    @Test
+    void theOwnedOnesHaveNoCommaBetweenTheirSeries() {
+        assertThat(Gtids.parse(A + ":7#12" + A + ":batch:3#1" + B + ":4#345"))
+                .hasToString(A + ":7," + A + ":batch:3," + B + ":4");
     }
 
     @ParameterizedTest

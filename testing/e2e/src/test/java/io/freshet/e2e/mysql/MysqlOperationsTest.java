@@ -86,10 +86,10 @@ class MysqlOperationsTest {
         shop.awaitStatus("decoding_server", ":" + replica.port());
         CompletableFuture<List<String>> inBlock;
         CompletableFuture<List<String>> alone;
-        try (MysqlClient locker = replica.connect()) {
+        try (MysqlClient locker = primary.connect()) {
             locker.rows("LOCK TABLES shop.slow WRITE");
             // DDL on a name that differs only in case has the locked table copied too.
-            shop.write("CREATE TABLE SLOW (id int)", "DROP TABLE SLOW");
+            shop.write("CREATE TABLE SLOW (id int)");
             shop.read("TABLE ops_v");
             inBlock = CompletableFuture.supplyAsync(() -> run("BEGIN READ ONLY", "TABLE ops_slow"));
             alone = CompletableFuture.supplyAsync(() -> run("SELECT id FROM ops_slow, ops_v"));
@@ -156,7 +156,14 @@ class MysqlOperationsTest {
         try (TestCluster restored = TestCluster.restore(folder.resolve("backup"), Shop.freshet());
                 Connection session = restored.connect(1)) {
             assertThat(Shop.rows(session, shop.awaiting(), "TABLE ops_v")).isEqualTo(expected);
-            assertThat(Shop.rows(session, "SET ROLE ops_reader", "SELECT n FROM ops.t"))
+            assertThatThrownBy(() -> Shop.rows(session, "SET ROLE ops_reader", "SELECT n FROM ops.t"))
+                    .hasMessageContaining("permission denied");
+            assertThat(Shop.rows(
+                            session,
+                            "RESET ROLE",
+                            "ALTER SOURCE ops REATTACH",
+                            "SET ROLE ops_reader",
+                            "SELECT n FROM ops.t"))
                     .isEqualTo(expected);
             assertThat(shop.read("TABLE ops_v")).isEqualTo(expected);
         }

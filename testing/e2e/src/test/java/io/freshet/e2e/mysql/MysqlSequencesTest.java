@@ -34,6 +34,9 @@ class MysqlSequencesTest {
               (SELECT coalesce(sum(v * id), 0) AS total, count(*) AS size FROM $.t) t,
               (SELECT coalesce(sum(v * id), 0) AS total, count(*) AS size FROM $.u) u""";
 
+    /** Otherwise a crash of the primary calls for a new snapshot. */
+    private static final String DURABLE = "--innodb-flush-log-at-trx-commit=1";
+
     private final Set<String> states = new HashSet<>();
     private final Set<String> answers = ConcurrentHashMap.newKeySet();
     private final Map<String, List<String>> extraColumns =
@@ -58,8 +61,9 @@ class MysqlSequencesTest {
         others = new Random(~seed * 0x9E3779B97F4A7C15L);
         backups = folder;
         int version = 8 + (int) (seed % 2);
-        CompletableFuture<MysqlServer> starting = CompletableFuture.supplyAsync(() -> new MysqlServer(version));
-        try (MysqlServer first = MysqlServer.primary(version);
+        CompletableFuture<MysqlServer> starting =
+                CompletableFuture.supplyAsync(() -> new MysqlServer(version, DURABLE));
+        try (MysqlServer first = MysqlServer.primary(version, DURABLE);
                 MysqlServer second = starting.join();
                 Shop followed = new Shop("seq" + seed, first)) {
             shop = followed;
