@@ -1,0 +1,47 @@
+# What proves a MySQL server's history
+
+## The problem
+
+Release 0.5.0 proved a history once, on connecting: the primary had every GTID that had been taken, and the same commit time for the last. After that it looked for known signs of harm.
+Nine scripts got wrong rows from it. In each a GTID stood for something other than what Freshet had taken, or for something that had not happened yet.
+
+| A GTID in a log can be | When |
+| --- | --- |
+| not yet committed | A semisynchronous primary sends it before it waits for the acknowledgement. |
+| another transaction | After a restore under the same UUID. Its replicas keep the erased one. |
+| empty | An operator skipped it, or a filter left it out. |
+| missing from the tables | InnoDB didn't sync, and the server crashed. |
+
+## Decisions
+
+| Question | Chosen | Set aside, and why |
+| --- | --- | --- |
+| When is a transaction logged? | Once the primary, asked after it was read, has executed it. One question serves a batch, and most batches asked it already for their probes. | Asking in the decoder, for each commit, would let the commits before a waiting one through. At the head of a busy log that is a query for each group of commits, thousands a second. |
+| Where do copies come from? | The primary. | Comparing a replica's last transaction: in the script it comes to equal the primary's, on top of erased ones. Comparing whole logs says nothing of what was purged. No query shows that a replica's rows are the primary's. |
+| Is a replica read at all? | Its log is, for what it received while both it and the primary were in sight. Any backlog comes from the primary. | Reading only the primary is simpler, and takes away what `replicas` is for. |
+| A filter that comes between two reviews | The replica's status is read with each sighting. An empty transaction is read again from the primary. | A new snapshot whenever a filter is seen: it misses one that has gone again. |
+| A commit that the promoted server skipped | A ledger in the cursor: the sum of a hash of each GTID and commit time since the snapshot, and for each server the part that it is known to have. The rest is summed from its log. | A snapshot at each move, which breaks the promise that a promotion costs no copy. Looking for empty transactions alone, which can't tell a skip from one that was always empty. |
+| The cost of that at a failover | Listed replicas are compared each minute, beside the stream. | Comparing only at the promotion, which could read weeks of log, and would usually find its start purged. |
+| What can't be compared | A new snapshot. | Going on, which would leave the textbook recovery unnoticed for any source older than its servers' logs. |
+| A crash without syncs | The cursor has the primary's start time. After another start, a log file that was never closed means a new snapshot. | Refusing `innodb_flush_log_at_trx_commit = 2`, which is common. A snapshot at clean restarts too. |
+| Unlogged cascades | The flag `USE_SQL_FOREIGN_KEY_F` of each row event, which we saw replicas of 9.6 pass on, and leave off for what came from 8.4. | The original server's version, which misses a 9.6 with `innodb_native_foreign_keys`. |
+
+## What it costs
+
+- Copies load the primary. A copy leaves a replica that is over 250 ms behind, since each chunk waits for the stream.
+- After a change of capture's leader, or a restart of a server, a busy source reads the primary for a second or so.
+- Each sighting of a replica has one more query. A replica that is not read sends its log to capture too.
+- Views wait while a commit waits for a semisynchronous replica.
+- A promotion costs a snapshot if the new primary's log no longer reaches back to the last comparison. So does a crash of a primary that doesn't sync each commit, even if only its process died.
+
+None of these was timed: the machine was shared.
+
+## Wrong guesses
+
+- That a replica which skipped one transaction is still good for later ones, since row images are whole. An update that sets a row to what the replica already has is not logged there. So one that fails its comparison is not read again.
+- That a restored catalog can be told from a new source's by its revision. Both have none.
+
+## What is left
+
+A promoted replica whose rows differed before the last snapshot, or that filtered only part of a transaction, leaves the old primary's rows in Freshet. Its log is as a sound replica's would be, so only a copy can tell.
+`testing/bugs/wrong/promoted-mysql-replica-that-had-drifted-goes-unnoticed.py` shows it.
