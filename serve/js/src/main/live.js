@@ -408,12 +408,17 @@ const isPassing = (error) => /^(08|53|57|58|XX)/.test(error.code);
  *
  * @param {string} json
  */
-const parse = (json) =>
-  /\d{16}/.test(json.slice(json.indexOf('"lag_ms"')))
-    ? JSON.parse(json, (_, value, /** @type {{ source?: string } | undefined} */ context = undefined) =>
-        !Number.isSafeInteger(value) && /^-?\d+$/.test(context?.source ?? "") ? context?.source : value,
-      )
-    : JSON.parse(json);
+const parse = (json) => {
+  if (!/\d{16}/.test(json.slice(json.indexOf('"lag_ms"')))) return JSON.parse(json);
+  // Not every engine shows a reviver the source, so such integers are quoted beforehand.
+  let isInString = false;
+  return JSON.parse(
+    json.replace(/\\.|"|-?\d[\d.eE+-]*/g, (token) => {
+      if (token === '"') isInString = !isInString;
+      return !isInString && /^-?\d+$/.test(token) && !Number.isSafeInteger(Number(token)) ? `"${token}"` : token;
+    }),
+  );
+};
 
 /** @param {(() => void)[]} listeners One that throws must not break the stream, or keep the others from hearing. */
 function tellAll(listeners) {

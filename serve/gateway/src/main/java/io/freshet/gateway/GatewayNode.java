@@ -1,5 +1,6 @@
 package io.freshet.gateway;
 
+import io.freshet.gateway.net.Channels;
 import io.freshet.connect.api.Connectors;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.gateway.activity.SessionDirectory;
@@ -110,7 +111,7 @@ public final class GatewayNode implements Node {
             }
             return new RequestLoops(env, servers);
         };
-        SqlServer.Places places = new SqlServer.Places(loops.apply(COMMITS)::serverFor, loops.apply(READS)::serverFor);
+        SqlServer.Places places = new SqlServer.Places(loops.apply(COMMITS)::serverFor, loops.apply(READS)::serverFor, Channels::move);
         List<Listener.Server> sql = new ArrayList<>();
         List<Listener.Server> http = new ArrayList<>();
         for (int i = 1; i <= env.config().get(ClusterSetting.GATEWAY_LOOPS); i++) {

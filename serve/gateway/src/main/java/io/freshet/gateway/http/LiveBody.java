@@ -40,12 +40,12 @@ record LiveBody(SortedMap<String, Item> queries, @Nullable String after) {
     /** @param key the columns that tell its rows apart; none if the client goes by their places */
     record Item(String sql, List<JsonNode> params, List<String> key) {
         /** Each is read as the text of its type, as a driver's would be. */
-        List<Datum> values(List<SqlType> types) {
+        List<Datum> values(List<SqlType> types, @Nullable String zone) {
             if (types.size() != params.size()) {
                 throw bad("the query has " + types.size() + " parameters, but " + params.size() + " are given");
             }
             return IntStream.range(0, types.size())
-                    .mapToObj(i -> valueOf(params.get(i), types.get(i)))
+                    .mapToObj(i -> valueOf(params.get(i), types.get(i), zone))
                     .toList();
         }
     }
@@ -103,17 +103,18 @@ record LiveBody(SortedMap<String, Item> queries, @Nullable String after) {
         return node.valueStream().toList();
     }
 
-    private static Datum valueOf(JsonNode value, SqlType type) {
+    private static Datum valueOf(JsonNode value, SqlType type, @Nullable String zone) {
         if (value.isNull()) {
             return Datum.NULL;
         }
         if (value.isArray() && type.isArray()) {
             return ArrayValues.of(value.valueStream()
-                    .map(element -> valueOf(element, type.elementType()))
+                    .map(element -> valueOf(element, type.elementType(), zone))
                     .toList());
         }
         byte[] text = (value.isTextual() ? value.textValue() : value.toString()).getBytes(UTF_8);
-        return Spellings.read(type, ValueType.of(type), text, 0, text.length);
+        SqlType zoned = type.inZone(zone);
+        return Spellings.read(zoned, ValueType.of(zoned), text, 0, text.length);
     }
 
     static HttpFailure bad(String message) {

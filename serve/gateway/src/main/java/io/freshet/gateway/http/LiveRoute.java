@@ -124,7 +124,7 @@ final class LiveRoute {
     private CompletableFuture<Member> bind(Job job, LiveBody.Item item, String name, Catalog catalog, User user) {
         return Futures.attempt(() -> subscribing.ofSelect(job, item.sql(), catalog, user))
                 .thenCompose(planned -> job.evaluate(
-                                () -> item.values(planned.prepared().parameterTypes()))
+                                () -> item.values(planned.prepared().parameterTypes(), planned.zone()))
                         .thenCompose(values -> Subscribing.answerCalls(job, cluster, user, planned, values))
                         .thenCompose(bindings -> job.evaluate(() -> member(job, name, item, planned, bindings, user))));
     }

@@ -1,5 +1,7 @@
 package io.freshet.gateway.http;
 
+import org.jspecify.annotations.Nullable;
+import io.freshet.gateway.settings.Settings;
 import io.freshet.catalog.Catalog;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -37,13 +39,13 @@ final class Subscribing {
     /** A longer text is bound off the loop, and not kept. */
     private static final int LIGHT_CHARACTERS = 4096;
 
-    private record Key(String select, long role) {}
+    private record Key(String select, long role, @Nullable String zone) {}
 
     private final SequencedMap<Key, Planned> plans = new LinkedHashMap<>(16, 0.75f, true);
 
     /** The subscription to a client's SELECT, if the user may have it. */
     CompletableFuture<Planned> ofSelect(Job job, String text, Catalog catalog, User user) {
-        Key key = new Key(text, user.roleIn(catalog));
+        Key key = new Key(text, user.roleIn(catalog), settingsOf(user, catalog).zone());
         Planned known = plans.get(key);
         if (known != null && known.catalog().version() == catalog.version()) {
             return CompletableFuture.completedFuture(known.allowedFor(user));
@@ -77,15 +79,21 @@ final class Subscribing {
     }
 
     static Planned plan(Parsed subscribe, Catalog catalog, User user) {
-        Environment environment = new Environment(catalog, SystemCatalog.OBJECTS, () -> 0).as(user.roleIn(catalog));
-        Planned planned = Planned.of(catalog, null, null, Sql.bind(subscribe, environment, List.of()), _ -> true)
+        String zone = settingsOf(user, catalog).zone();
+        Environment environment = new Environment(catalog, SystemCatalog.OBJECTS, () -> 0).as(user.roleIn(catalog)).inZone(zone);
+        Planned planned = Planned.of(catalog, zone, zone, Sql.bind(subscribe, environment, List.of()), _ -> true)
                 .allowedFor(user);
         // Before any is made, since a call may sleep or lock.
         planned.prepared().sessionCalls().forEach(Viewpoint::requireSteady);
         return planned;
     }
 
-    /** The parameters, and then the results of the plan's calls. Settings are those that the user's session would start with. */
+    /** A request computes and reads values under the settings that its user's session would start with. */
+    static Settings settingsOf(User user, Catalog catalog) {
+        return user.settings(Map.of(Setting.ROLE.sqlName(), Setting.ROLE.initial()), () -> catalog);
+    }
+
+    /** The parameters, and then the results of the plan's calls. */
     static CompletableFuture<Bindings> answerCalls(
             Job job, Cluster cluster, User user, Planned planned, List<Datum> parameters) {
         long now = cluster.env().wallMicros();
@@ -98,7 +106,7 @@ final class Subscribing {
         Caller caller = new Caller(
                 cluster,
                 user,
-                user.settings(Map.of(Setting.ROLE.sqlName(), Setting.ROLE.initial()), planned::catalog),
+                settingsOf(user, planned.catalog()),
                 () -> {
                     throw SqlException.unsupported("over HTTP, a view that asks about its transaction");
                 },

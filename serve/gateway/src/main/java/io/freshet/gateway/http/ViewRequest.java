@@ -74,7 +74,7 @@ record ViewRequest(
             Terms terms = Terms.of(view, catalog);
             login.check(catalog, terms.needs());
             return job.compute(
-                    isLong, () -> read(job.memory(), exchange, catalog, view, terms, UnaryOperator.identity()));
+                    isLong, () -> read(job.memory(), exchange, catalog, login, view, terms, UnaryOperator.identity()));
         }
         QualifiedName plain = catalog.plainView(name)
                 .orElseThrow(() -> new SqlException(SqlState.UNDEFINED_TABLE, "view \"" + name + "\" does not exist"))
@@ -97,17 +97,23 @@ record ViewRequest(
                     memory,
                     exchange,
                     catalog,
+                    user,
                     rows.view(),
                     terms,
                     condition -> Constants.fixViewFilter(
                             shown.rows().where(condition).filter(), bindings));
         }
-        ViewRequest asked = read(memory, exchange, catalog, rows.view(), terms, UnaryOperator.identity());
+        ViewRequest asked = read(memory, exchange, catalog, user, rows.view(), terms, UnaryOperator.identity());
         Bound.Select all = Check.notNull(rows.query(), "a plain view's query");
         Plan plan = asked.filter.equals(Exprs.TRUE) ? all.plan() : new Plan.Filter(all.plan(), asked.filter);
         LiveQuery live =
                 LiveQuery.of(new Bound.Select(all.columns(), plan, all.order(), all.offset(), all.limit()), bindings);
         return new ViewRequest(catalog, rows.view(), Exprs.TRUE, live, terms, asked.settings, asked.after);
+    }
+
+    /** The sources of all that it reads, in subqueries too. */
+    List<String> sources() {
+        return live == null ? view.sources() : catalog.sourcesOf(live.plan());
     }
 
     /** As a subscription that resumes from there, if that is not null. */
@@ -120,14 +126,15 @@ record ViewRequest(
 
     /** @param toFilter turns a condition on the rows that are shown into one on those that are stored */
     private static ViewRequest read(
-            Claim memory, Exchange exchange, Catalog catalog, ViewDef view, Terms terms, UnaryOperator<Expr> toFilter) {
+            Claim memory, Exchange exchange, Catalog catalog, User user, ViewDef view, Terms terms, UnaryOperator<Expr> toFilter) {
         List<Expr> conditions = new ArrayList<>();
         Map<String, String> settings = new HashMap<>();
         Exchange.wellFormed(() -> exchange.uri().parameters()).forEach((parameter, values) -> {
             int column = ColumnDef.indexOf(terms.columns(), parameter);
             if (column >= 0) {
+                String zone = Subscribing.settingsOf(user, catalog).zone();
                 conditions.add(Exprs.or(values.stream()
-                        .map(value -> Exchange.wellFormed(() -> equality(terms.columns(), column, value)))
+                        .map(value -> Exchange.wellFormed(() -> equality(terms.columns(), column, value, zone)))
                         .map(comparison -> {
                             memory.add(BYTES_PER_VALUE + COPIES * Weights.of(comparison));
                             return comparison;
@@ -154,7 +161,7 @@ record ViewRequest(
     }
 
     /** The value is read without the column's modifier, so that it is compared as it is rather than rounded. */
-    private static Expr equality(List<ColumnDef> columns, int column, String value) {
+    private static Expr equality(List<ColumnDef> columns, int column, String value, @Nullable String zone) {
         SqlType type = columns.get(column).type();
         if (type.scalar().kind() == TypeKind.OPAQUE) {
             throw type.refusal("filtering by");
@@ -164,10 +171,11 @@ record ViewRequest(
             throw new SqlException(SqlState.UNDEFINED_FUNCTION, "values of type " + type + " can't be compared");
         }
         SqlType plain = type.withoutModifier();
+        SqlType zoned = plain.inZone(zone);
         byte[] text = value.getBytes(UTF_8);
         return new Expr.Compare(
                 Comparison.EQUAL,
                 new Expr.Column(column, type),
-                new Expr.Literal(Spellings.read(plain, ValueType.of(plain), text, 0, text.length), plain));
+                new Expr.Literal(Spellings.read(zoned, ValueType.of(zoned), text, 0, text.length), plain));
     }
 }

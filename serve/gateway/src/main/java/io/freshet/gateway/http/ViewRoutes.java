@@ -44,7 +44,7 @@ final class ViewRoutes {
     private CompletableFuture<ViewRequest> request(Job job, Exchange exchange, String name, User user) {
         return ViewRequest.parse(job, exchange, cluster, name, user)
                 .thenCompose(request -> cluster.minFrontiers()
-                        .checkHistories(job, request.settings(), request.view()::sources)
+                        .checkHistories(job, request.settings(), request::sources)
                         .thenCompose(_ ->
                                 cluster.names().awaitNames(job, request.terms().premises(), NameSearch.NONE))
                         .thenApply(_ -> request));

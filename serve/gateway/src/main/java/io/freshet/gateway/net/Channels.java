@@ -1,5 +1,7 @@
 package io.freshet.gateway.net;
 
+import io.freshet.runtime.Env;
+import io.freshet.runtime.real.NettyEnv;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoop;
@@ -53,7 +55,7 @@ public final class Channels {
      * @param arrived runs on the new loop, ahead of anything that is read there
      * @param stayed runs on this loop instead, if the channel has closed
      */
-    public static void move(Channel channel, EventLoop target, Runnable arrived, Runnable stayed) {
+    public static void move(Channel channel, Env target, Runnable arrived, Runnable stayed) {
         var _ = channel.deregister().addListener(_ -> {
             if (!channel.isOpen()) {
                 stayed.run();
@@ -64,7 +66,7 @@ public final class Channels {
                 channel.flush();
                 arrived.run();
             });
-            var _ = target.register(registered);
+            var _ = ((NettyEnv) target).eventLoop().register(registered);
         });
     }
 

@@ -1,5 +1,7 @@
 package io.freshet.gateway.query;
 
+import io.freshet.plan.Plan;
+import io.freshet.catalog.ViewDef;
 import io.freshet.catalog.Catalog;
 import io.freshet.core.Frontier;
 import io.freshet.plan.TableDef;
@@ -27,6 +29,19 @@ public final class OwnCommits {
 
     boolean isEmpty() {
         return positions.isEmpty();
+    }
+
+    /** The least frontier that holds every commit to the tables behind a plan. */
+    public Frontier to(Plan plan, Catalog catalog) {
+        if (isEmpty()) {
+            return Frontier.EMPTY;
+        }
+        List<ViewDef> views = plan.find(Plan.ViewScan.class).stream()
+                .flatMap(scan -> catalog.view(scan.viewId()).stream())
+                .toList();
+        List<TableDef> tables =
+                plan.find(Plan.TableScan.class).stream().map(Plan.TableScan::table).toList();
+        return to(new Origins(catalog, views, tables).allTables().toList());
     }
 
     /** The least frontier that holds every commit to these tables. */

@@ -1,5 +1,6 @@
 package io.freshet.gateway.session;
 
+import io.freshet.runtime.Env;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -85,8 +86,8 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
                 endsOf(channel, server),
                 server.cluster().env().wallMicros(),
                 () -> settings.get(Setting.APPLICATION_NAME));
-        settle(new Session(
-                server, new Inbox(channel, server.pauses().lookedNanos()), output, user, settings, activity));
+        Inbox inbox = new Inbox(channel, server.pauses().lookedNanos());
+        settle(new Session(server, new SessionFacts(server, inbox, output, user, settings, activity)));
     }
 
     void start() {
@@ -116,15 +117,17 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
         }
         Session now = session;
         now.cluster.env().execute(() -> {
-            if (!terminate) {
-                now.cancel(CANCELED);
-            } else if (now.equals(session)) {
+            if (!now.equals(session)) {
+                signal(terminate, then);
+                return;
+            }
+            if (terminate) {
                 if (!now.isRunning()) {
                     life.cancel(TERMINATED);
                 }
                 now.end(TERMINATED);
             } else {
-                signal(true, () -> {});
+                now.cancel(CANCELED);
             }
             then.run();
         });
@@ -154,10 +157,10 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
 
     /** A client may have sent a write and gone while no loop watched its socket, so the new one looks before it serves. */
     private void moveTo(SqlServer target) {
-        NettyEnv loop = (NettyEnv) target.cluster().env();
-        Channels.move(
+        Env loop = target.cluster().env();
+        places.mover().move(
                 channel,
-                loop.eventLoop(),
+                loop,
                 () -> {
                     settle(session.movedTo(target));
                     target.cluster().meters().moves().increment();
@@ -336,7 +339,7 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
         session.settings.close();
         session.server.directory().remove(activity);
         if (failure != null && !gone) {
-            report(Backend.Severity.FATAL, failure);
+            report(Backend.Severity.FATAL, session.facts.unanswered().ofSession(failure));
         }
         session.output.close();
     }

@@ -184,6 +184,7 @@ final class PreparedCommit {
         }
 
         private void succeed(PreparedWrites writes, TransactionResult.Done done, long nanos) {
+            session.facts.unanswered().note();
             writes.answer(done.effects(), writes.changes.size());
             Pace pace = cluster.pace(source);
             boolean hasPosition = done.position() != TransactionResult.NO_POSITION;
@@ -191,7 +192,7 @@ final class PreparedCommit {
                 long table = writes.changes.get(i).write().table().id();
                 pace.committed(table, done.effects().get(i).count());
                 if (hasPosition) {
-                    session.transactions.ownCommits().add(table, done.position(), catalog);
+                    session.facts.ownCommits().add(table, done.position(), catalog);
                 }
             }
             cluster.meters().commits().record(nanos, TimeUnit.NANOSECONDS);
@@ -205,6 +206,9 @@ final class PreparedCommit {
                 return;
             }
             SqlError error = failed.error();
+            if (error.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN) {
+                session.facts.unanswered().note();
+            }
             if (Refusals.meansOvertaken(error) || error.state() == SqlState.SERIALIZATION_FAILURE) {
                 error = job.cancellation();
                 if (error == null) {

@@ -1,5 +1,6 @@
 package io.freshet.gateway.session;
 
+import io.freshet.gateway.query.OwnCommits;
 import io.freshet.catalog.Catalog;
 import io.freshet.catalog.ViewDef;
 import io.freshet.core.Frontier;
@@ -258,7 +259,9 @@ final class Reads {
             }
         }
         session.transactions.current().noteStream("a subscription");
-        Manner manner = Manner.of(session.settings, session.cluster);
+        OwnCommits own = session.transactions.current().ownCommits();
+        Manner manner = Manner.of(session.settings, session.cluster)
+                .atLeast(own == null ? Frontier.EMPTY : own.to(read, planned.catalog()));
         User user = session.caller.user();
         long role = user.roleIn(planned.catalog());
         List<String> path = user.searchPath(planned.catalog(), session.settings);

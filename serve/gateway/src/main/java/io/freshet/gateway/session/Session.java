@@ -24,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The state of one client's session. */
+/** One client's session, for as long as it stays on one loop. What has to last longer is among its {@link SessionFacts}. */
 final class Session {
     private static final SqlError TIMED_OUT =
             new SqlError(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
@@ -32,6 +32,7 @@ final class Session {
 
     final SqlServer server;
     final Cluster cluster;
+    final SessionFacts facts;
     final Inbox inbox;
     final Output output;
     final Settings settings;
@@ -53,30 +54,25 @@ final class Session {
     private @Nullable Job running;
     private @Nullable SqlError ended;
 
-    Session(SqlServer server, Inbox inbox, Output output, User user, Settings settings, Activity activity) {
-        this(server, inbox, output, user, settings, activity, new PreparedStatements(server.statements()), new Habit());
-    }
-
-    private Session(
-            SqlServer server,
-            Inbox inbox,
-            Output output,
-            User user,
-            Settings settings,
-            Activity activity,
-            PreparedStatements prepared,
-            Habit habit) {
-        this.prepared = prepared;
-        this.habit = habit;
+    Session(SqlServer server, SessionFacts facts) {
         this.server = server;
         this.cluster = server.cluster();
-        this.inbox = inbox;
-        this.output = output;
-        this.settings = settings;
+        this.facts = facts;
+        this.inbox = facts.inbox();
+        this.output = facts.output();
+        this.settings = facts.settings();
+        this.prepared = facts.prepared();
+        this.habit = facts.habit();
         this.presence = new Presence(cluster.env(), new ClientLine(inbox, unattended, server.pauses()));
-        this.transactions = new Transactions(cluster, user, settings, output, presence, this::endTransaction);
+        this.transactions = new Transactions(
+                cluster, facts.login(), settings, output, facts.ownCommits(), presence, this::endTransaction);
         this.caller = new Caller(
-                cluster, user, settings, transactions::current, () -> requestMicros, new OwnObjects(this, activity));
+                cluster,
+                facts.login(),
+                settings,
+                transactions::current,
+                () -> requestMicros,
+                new OwnObjects(this, facts.activity()));
     }
 
     private void endTransaction(boolean committed) {
@@ -96,7 +92,7 @@ final class Session {
     /** The same session on another loop. Call it there. */
     Session movedTo(SqlServer other) {
         prepared.moveTo(other.statements());
-        return new Session(other, inbox, output, caller.login(), settings, caller.activity(), prepared, habit);
+        return new Session(other, facts);
     }
 
     /** Runs one statement or message as a job, which the client can cancel and {@code statement_timeout} limits. */
@@ -105,7 +101,7 @@ final class Session {
         Job job = begin();
         CompletableFuture<T> result = Futures.attempt(() -> work.apply(job)).exceptionallyCompose(failure -> {
             job.failed();
-            return CompletableFuture.failedFuture(job.hasCommitted() ? afterCommit(failure) : failure);
+            return CompletableFuture.failedFuture(facts.unanswered().ofStatement(job, failure));
         });
         if (result.isDone()) {
             finish(job);
@@ -147,17 +143,12 @@ final class Session {
         return running == null && ended == null && inbox.isAwaited();
     }
 
-    /** Any other error would tell the client that nothing was committed. */
-    private static SqlException afterCommit(Throwable failure) {
-        return new SqlException(
-                SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                "the transaction was committed, but its statement then failed: "
-                        + Futures.toError(failure).message());
-    }
-
     /** A statement that fails may leave other waits of its own behind. */
     void finish(Job job) {
         running = null;
+        if (job.hasCommitted()) {
+            facts.unanswered().note();
+        }
         job.cancel(FINISHED);
     }
 
@@ -213,6 +204,7 @@ final class Session {
                         cluster.env().wallMicros());
         server.ticks().note(caller.activity().pid());
         output.flush();
+        facts.unanswered().noteAnswer();
     }
 
     /** The same, for a transaction whose answer waits to go out with the next one's. */

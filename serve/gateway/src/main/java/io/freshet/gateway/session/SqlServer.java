@@ -1,5 +1,7 @@
 package io.freshet.gateway.session;
 
+import io.freshet.runtime.Env;
+import io.freshet.gateway.net.Channels;
 import io.freshet.gateway.activity.SessionDirectory;
 import io.freshet.gateway.auth.Users;
 import io.freshet.gateway.cluster.Cluster;
@@ -26,7 +28,13 @@ public record SqlServer(
         Ticks ticks,
         Pauses pauses) {
     /** Where a frequent writer and a frequent reader belong just now, given a number of their own. */
-    public record Places(IntFunction<SqlServer> writers, IntFunction<SqlServer> readers) {}
+    public record Places(IntFunction<SqlServer> writers, IntFunction<SqlServer> readers, Mover mover) {}
+
+    /** See {@link Channels#move}. */
+    @FunctionalInterface
+    public interface Mover {
+        void move(Channel channel, Env target, Runnable arrived, Runnable stayed);
+    }
 
     /** A server that takes each request at once. */
     public SqlServer(Cluster cluster, Feeds feeds, Users users, SessionDirectory directory, Optional<ClientTls> tls) {
@@ -53,11 +61,6 @@ public record SqlServer(
                 tls,
                 new Ticks(tick, cluster.env().nanoTime()),
                 new Pauses(cluster, directory.liveliness()));
-    }
-
-    /** Takes a new connection, and keeps it. */
-    public void serve(Channel channel) {
-        serve(channel, new Places(_ -> this, _ -> this));
     }
 
     /** Takes a new connection, which moves to one of the places while it sends many requests. */

@@ -19,4 +19,9 @@ public record Manner(Frontier minFrontier, Duration progressInterval, boolean ev
                 settings.get(Setting.EVERY_STEP).equals("on"),
                 settings.get(Setting.FRONTIER_ON_ROWS).equals("on"));
     }
+
+    /** The same, but starting no earlier than this either. */
+    public Manner atLeast(Frontier least) {
+        return new Manner(minFrontier.join(least), progressInterval, everyStep, frontierOnRows);
+    }
 }

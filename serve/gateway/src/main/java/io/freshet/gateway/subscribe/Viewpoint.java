@@ -61,6 +61,7 @@ public final class Viewpoint {
             ClaimFunctions.CLAIMS);
 
     private static final Codec<Plan> PLANS = Codec.of(Plan.class);
+    private static final Codec<Expr> EXPRESSIONS = Codec.of(Expr.class);
 
     private final Frontier entry;
     private final ToLongFunction<Catalog> surroundings;
@@ -74,7 +75,7 @@ public final class Viewpoint {
 
     /**
      * @param asker the role and search path for which the catalog's functions answer
-     * @param isLive whether it is served as a live query. The client's rows are then told from others by the whole query and its parameters.
+     * @param isLive whether it is served as a live query. Either way, a query's rows are told from others by all of it and its parameters.
      * @throws SqlException 0A000 if the rows would change with no change of the view or the catalog
      */
     static Viewpoint of(Planned planned, Bound.Subscribe statement, Bindings bindings, String asker, boolean isLive) {
@@ -93,6 +94,8 @@ public final class Viewpoint {
                     .lookups()
                     .premises()
                     .forEach(premise -> premise.found().ifPresent(facts::addWord));
+            // Its plan would name the view's definition, but it runs on through a replacement.
+            statement.computed().forEach(expression -> facts.addBytes(EXPRESSIONS.encode(expression)));
         }
         if (statement.readsZone()) {
             facts.addText(planned.zone() + " " + planned.literalZone());
@@ -111,7 +114,7 @@ public final class Viewpoint {
                     bindings.parameters().get(param.index()).addTo(facts);
                     inquiries.add(call.name());
                 }
-            } else if (part instanceof Expr.Param param && isLive) {
+            } else if (part instanceof Expr.Param param && query != null) {
                 bindings.parameters().get(param.index()).addTo(facts);
             }
         }

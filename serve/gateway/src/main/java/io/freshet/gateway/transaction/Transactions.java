@@ -48,7 +48,7 @@ public final class Transactions {
     private final CommitGuard guard;
     private final Consumer<Boolean> onEnd;
     private final ContestedReads contested = new ContestedReads();
-    private final OwnCommits ownCommits = new OwnCommits();
+    private final OwnCommits ownCommits;
     private @Nullable Transaction current;
     private boolean failed;
     private int reruns;
@@ -60,11 +60,12 @@ public final class Transactions {
 
     /** Starts outside any transaction. When one ends, {@code onEnd} is told whether it committed. */
     public Transactions(
-            Cluster cluster, User user, Settings settings, Output output, CommitGuard guard, Consumer<Boolean> onEnd) {
+            Cluster cluster, User user, Settings settings, Output output, OwnCommits ownCommits, CommitGuard guard, Consumer<Boolean> onEnd) {
         this.cluster = cluster;
         this.user = user;
         this.settings = settings;
         this.output = output;
+        this.ownCommits = ownCommits;
         this.guard = guard;
         this.onEnd = onEnd;
     }
@@ -76,10 +77,6 @@ public final class Transactions {
             lockIfDue();
         }
         return current;
-    }
-
-    public OwnCommits ownCommits() {
-        return ownCommits;
     }
 
     /** When the open transaction began, or else the present. */

@@ -1,5 +1,7 @@
 package io.freshet.e2e.live;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Base64;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -79,6 +81,47 @@ class LiveQueriesTest {
         declarePage("again", 1, frontier);
         assertThat(changes("again")).containsExactly("-1|2", "1|1");
         assertThat(stateOf(() -> declarePage("other", 2, frontier))).isEqualTo("72000");
+    }
+
+    @Test
+    void soIsAQueryThatOnlyFilters() throws SQLException {
+        String declare = "DECLARE %s CURSOR FOR SUBSCRIBE (SELECT %s FROM board WHERE desk = %s) %s";
+        run(declare.formatted("first", "id", 2, ""));
+        assertThat(changes("first")).containsExactly("1|4");
+        String after = "AFTER '" + lastFrontier + "'";
+        write("INSERT INTO a.loads VALUES (5, 2, 0)");
+
+        run(declare.formatted("again", "id", 2, after));
+        assertThat(changes("again")).containsExactly("1|5");
+        assertThat(stateOf(() -> run(declare.formatted("other", "id", 1, after))))
+                .isEqualTo("72000");
+        assertThat(stateOf(() -> run(declare.formatted("other", "late", 2, after))))
+                .isEqualTo("72000");
+    }
+
+    @Test
+    void httpComputesAndReadsValuesInTheRolesZone() throws Exception {
+        write("CREATE TABLE a.due (id int PRIMARY KEY, eta timestamptz);"
+                + " INSERT INTO a.due VALUES (1, '2025-03-04 02:00Z'), (2, '2025-03-05 02:00Z')");
+        run("CREATE MATERIALIZED VIEW etas AS TABLE a.due");
+        run("CREATE VIEW due AS SELECT * FROM etas WHERE eta::date = '2025-03-04';"
+                + " CREATE USER ana PASSWORD 'x'; GRANT SELECT ON due, etas TO ana");
+        run("ALTER ROLE ana SET TimeZone = 'America/Chicago'");
+        String ana = "Basic " + Base64.getEncoder().encodeToString("ana:x".getBytes(UTF_8));
+
+        for (String path : List.of("/views/due", "/views/etas?eta=2025-03-04%2020:00")) {
+            HttpResponse<String> read = LiveStream.HTTP.send(
+                    LiveStream.request(cluster, 1, path, ana).build(), HttpResponse.BodyHandlers.ofString());
+            assertThat(read.body()).endsWith("[{\"id\":2,\"eta\":\"2025-03-05T02:00:00+00:00\"}]}\n");
+        }
+        try (LiveStream stream = new LiveStream(Map.of(
+                "view", Item.of("SELECT * FROM due"),
+                "value", Item.of("SELECT * FROM etas WHERE eta = $1", "2025-03-04 20:00")))) {
+            var _ = stream.connect(cluster, 1, ana).next();
+            assertThat(stream.rows("view"))
+                    .containsExactly("2|2025-03-05T02:00:00+00:00")
+                    .isEqualTo(stream.rows("value"));
+        }
     }
 
     @Test

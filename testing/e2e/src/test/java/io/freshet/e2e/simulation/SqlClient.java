@@ -62,6 +62,9 @@ final class SqlClient {
     /** The notices and warnings that it has been sent. */
     final List<String> notices = new ArrayList<>();
 
+    /** The codes of the errors that it has been sent. */
+    final List<String> errors = new ArrayList<>();
+
     /** The settings that it has been told last. */
     final Map<String, String> parameters = new HashMap<>();
 
@@ -163,6 +166,10 @@ final class SqlClient {
     /** Whether the next request would go on the same connection as the last. */
     boolean isConnected() {
         return connection != null;
+    }
+
+    int moves() {
+        return Check.notNull(connection, "a connection").socket.moves;
     }
 
     /** Prepares a statement under a name, with whatever is sent next. It must be logged in. */
@@ -292,7 +299,8 @@ final class SqlClient {
                     }
                     case 'E' -> {
                         int code = text.indexOf("\0C") + 2;
-                        answer = new Answer(text.substring(code, code + 5), text.replace('\0', ' '), answer.value());
+                        errors.add(text.substring(code, code + 5));
+                        answer = new Answer(errors.getLast(), text.replace('\0', ' '), answer.value());
                     }
                     case 'N' -> notices.add(text.replace('\0', ' '));
                     case 'S' -> parameters.put(text.split("\0", -1)[0], text.split("\0", -1)[1]);

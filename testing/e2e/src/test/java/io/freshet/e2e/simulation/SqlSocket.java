@@ -1,5 +1,9 @@
 package io.freshet.e2e.simulation;
 
+import io.freshet.gateway.cluster.Cluster;
+import io.freshet.gateway.statement.Statements;
+import io.freshet.gateway.system.SystemCatalog;
+import java.util.function.IntFunction;
 import io.freshet.gateway.net.Channels;
 import io.freshet.gateway.session.SqlServer;
 import io.freshet.runtime.Env;
@@ -19,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * paused, and a close arrives right behind the last bytes.
  */
 final class SqlSocket {
+    private static final long STAY_NANOS = 50_000_000;
+
     private final Env gateway;
     private final SqlServer server;
     private final Consumer<byte[]> receiver;
@@ -26,6 +32,9 @@ final class SqlSocket {
     private @Nullable EmbeddedChannel channel;
     private boolean closedByClient;
     private long arrivedNanos;
+
+    /** How often its session has changed loops. */
+    int moves;
 
     SqlSocket(SqlServer server, Consumer<byte[]> receiver) {
         this.gateway = server.cluster().env();
@@ -47,7 +56,7 @@ final class SqlSocket {
     private void poll() {
         if (channel == null) {
             channel = new EmbeddedChannel(new Sender());
-            server.serve(channel);
+            server.serve(channel, places());
         }
         if (unread.size() > 0 && channel.isOpen()) {
             channel.attr(Channels.INPUT_AGE).set(gateway.nanoTime() - arrivedNanos);
@@ -57,6 +66,25 @@ final class SqlSocket {
         if (closedByClient) {
             var _ = channel.close();
         }
+    }
+
+    /** Frequent writers and readers keep moving between two servers, which stand for loops. */
+    private SqlServer.Places places() {
+        Cluster cluster = server.cluster();
+        SqlServer other = new SqlServer(
+                cluster,
+                server.feeds(),
+                new Statements(1, SystemCatalog.OBJECTS, cluster.meters(), gateway.random()),
+                server.users(),
+                server.directory(),
+                server.tls(),
+                server.ticks(),
+                server.pauses());
+        IntFunction<SqlServer> place = _ -> gateway.nanoTime() / STAY_NANOS % 2 == 0 ? other : server;
+        return new SqlServer.Places(place, place, (_, target, arrived, _) -> {
+ moves++;
+ target.execute(arrived);
+});
     }
 
     private final class Sender extends ChannelOutboundHandlerAdapter {
