@@ -32,6 +32,7 @@ public final class Job {
     private long turnStart;
     private final List<Consumer<SqlError>> commits = new ArrayList<>(0);
     private final List<Runnable> afterFailure = new ArrayList<>(0);
+    private @Nullable SqlError bar;
     private boolean committed;
     private @Nullable Map<Class<?>, Object> locals;
     private @Nullable Runnable whenHeldUp;
@@ -171,6 +172,18 @@ public final class Job {
     /** Has a cancellation passed on to a commit, which can't just be left: its caller waits until it has been stopped. */
     public void onCancel(Consumer<SqlError> stop) {
         commits.add(stop);
+        if (bar != null) {
+            stop.accept(bar);
+        }
+    }
+
+    /** Stops its commits, and only those, with this error. That goes for later ones too, until it is called with null. */
+    public void barCommits(@Nullable SqlError reason) {
+        boolean isNew = bar == null;
+        bar = reason;
+        if (isNew && reason != null) {
+            List.copyOf(commits).forEach(stop -> stop.accept(reason));
+        }
     }
 
     /** Keeps what to do if the job ends with an error. */

@@ -7,20 +7,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 
 /** A client's TCP connection, as {@link Presence} needs it. */
-record ClientLine(Inbox inbox, UnattendedCommit commit, Pauses pauses) implements Presence.Line {
+record ClientLine(Inbox inbox, UnattendedCommit commit) implements Presence.Line {
     @Override
     public boolean mayHideAClose() {
         return inbox.mayHideAClose();
-    }
-
-    @Override
-    public boolean mayHaveBeenCutOff() {
-        return pauses.mayHaveBeenCutOffSince(inbox.provenNanos);
-    }
-
-    @Override
-    public void noteProven(long nanos) {
-        inbox.provenNanos = nanos;
     }
 
     @Override

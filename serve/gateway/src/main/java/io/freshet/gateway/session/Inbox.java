@@ -41,15 +41,11 @@ final class Inbox {
     private long arrivedNanos;
     private boolean hasResumed;
 
-    /** When the client connected, or last passed a probe. */
-    long provenNanos;
-
     Inbox(Channel channel, long seenNanos) {
         this.channel = channel;
         this.decoder = channel.pipeline().get(FrontendDecoder.class);
         this.lastSeen = new LastSeen(seenNanos);
         this.arrivedNanos = seenNanos;
-        this.provenNanos = seenNanos;
     }
 
     void add(Frontend.Request request) {

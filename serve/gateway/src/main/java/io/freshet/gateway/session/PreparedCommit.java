@@ -149,14 +149,14 @@ final class PreparedCommit {
             for (PreparedWrites writes : transactions) {
                 changes.add(writes.changes);
             }
-            session.presence.setCommitting(true);
+            session.presence.setCommitting(job);
             job.onCancel(cluster.writer(source)
                     .commitInOrder(changes, job.requester(), session.settings.prepare(), this::end));
         }
 
         private void end(List<TransactionResult> results) {
             running = false;
-            session.presence.setCommitting(false);
+            session.presence.setCommitting(null);
             limit.cancel();
             boolean isWhole = results.size() == transactions.size();
             together = Math.clamp(2L * (isWhole ? together : results.size()), LEAST_TOGETHER, MOST_TOGETHER);

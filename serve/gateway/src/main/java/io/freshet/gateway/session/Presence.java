@@ -1,5 +1,7 @@
 package io.freshet.gateway.session;
 
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
@@ -18,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A proxy acknowledges those for a client that has gone, and closes only once it has failed to pass one on. So after a gap in
  * them, a commit also gives it the time for that, or to deliver all that it has and the close behind it.
  *
- * <p>What a client sent while this machine was cut off stays in its own, even once it has closed, and may come ahead of the close. So its
- * first commit after a cut waits for the answer to a probe too.
+ * <p>What a client sent during a cut stays in its own machine, even once it has closed, and may come ahead of the close. So a commit starts only
+ * while the client's {@link Acknowledgements} are recent, and otherwise waits for that of a probe. It is taken back if they cease.
  *
  * <p>Some proxies don't watch a client that awaits an answer, and notice its close only then. So a slow transaction's commit is probed too.
  * The way from the proxy to the client may be long, and can't be seen from here. So those probes begin while the statements still run.
@@ -46,14 +48,17 @@ final class Presence implements CommitGuard {
     /** Probes that begin then leave a proxy the rest of the 2 s to find that its client has gone. */
     private static final long QUIET_NANOS = Duration.ofMillis(500).toNanos();
 
+    /** With the term of an acknowledgement, this is within the 2 s. It counts probes, since a loop that is held up sends none. */
+    private static final int MOST_UNANSWERED_PROBES = 14;
+
+    private static final SqlError UNREACHABLE = new SqlError(
+            SqlState.CANNOT_CONNECT_NOW,
+            "contact with the client was lost during the commit",
+            "Nothing was committed. It is safe to try again.");
+
     /** The connection to the client. */
     interface Line {
         boolean mayHideAClose();
-
-        /** Since the client connected, or was last {@linkplain #noteProven proven} to be there. */
-        boolean mayHaveBeenCutOff();
-
-        void noteProven(long nanos);
 
         /** Whether the client awaits a statement, and a commit may follow with no further word from it. */
         boolean isCommitAhead();
@@ -73,7 +78,9 @@ final class Presence implements CommitGuard {
 
     private final Env env;
     private final Line line;
-    private boolean committing;
+    private final Acknowledgements acknowledgements;
+    private @Nullable Job committing;
+    private int unansweredProbes;
     private boolean watching;
     private boolean confirming;
     private boolean awaitsQuiet;
@@ -90,55 +97,74 @@ final class Presence implements CommitGuard {
     /** From when on a reset that the probes have drawn would be here. */
     private long coveredFrom;
 
-    Presence(Env env, Line line) {
+    Presence(Env env, Line line, Acknowledgements acknowledgements) {
         this.env = env;
         this.line = line;
+        this.acknowledgements = acknowledgements;
         this.probedAt = env.nanoTime() - LONGEST_GAP_NANOS;
         this.coveredFrom = probedAt;
     }
 
     @Override
     public CompletableFuture<Done> pass(Job job, Supplier<CompletableFuture<Done>> commit) {
-        return isEvident() ? watched(commit) : confirm(job).thenCompose(_ -> watched(commit));
+        return isEvident() ? watched(job, commit) : confirm(job).thenCompose(_ -> watched(job, commit));
     }
 
     /** Whether a commit may start with no probe. */
     boolean isEvident() {
-        return !line.mayHideAClose() && !line.mayHaveBeenCutOff() && untilSlowNanos() > 0;
+        return !line.mayHideAClose() && untilSlowNanos() > 0 && isAcknowledged();
+    }
+
+    private boolean isAcknowledged() {
+        return acknowledgements.nanosLeft(env.nanoTime()) > 0;
     }
 
     private long untilSlowNanos() {
         return SLOW_NANOS - (env.nanoTime() - line.seenNanos());
     }
 
-    void setCommitting(boolean isCommitting) {
-        committing = isCommitting;
+    /** Says which job is committing, or with null that none is any more. */
+    void setCommitting(@Nullable Job job) {
+        committing = job;
+        unansweredProbes = 0;
         watch();
     }
 
-    private CompletableFuture<Done> watched(Supplier<CompletableFuture<Done>> commit) {
-        setCommitting(true);
-        return Futures.andFinally(Futures.attempt(commit), () -> setCommitting(false));
+    private CompletableFuture<Done> watched(Job job, Supplier<CompletableFuture<Done>> commit) {
+        setCommitting(job);
+        return Futures.andFinally(Futures.attempt(commit), () -> setCommitting(null));
     }
 
     /** Call it when input has arrived, or a statement has to wait. What is under way is cancelled if the client turns out to have gone. */
     void watch() {
-        if (watching || confirming || !(committing || line.isCommitAhead())) {
+        if (watching || confirming || !(committing != null || line.isCommitAhead())) {
             return;
         }
         long untilQuiet = QUIET_NANOS - (env.nanoTime() - line.seenNanos());
-        if (committing && !isEvident()) {
+        if (committing != null && !isEvident()) {
             keepProbing(this::probeIfDue);
         } else if (untilQuiet <= 0) {
             // Nobody awaits their answers, so these spare no commit its own probes.
-            keepProbing(line::probe);
+            keepProbing(this::send);
         } else if (!awaitsQuiet) {
             awaitsQuiet = true;
-            env.schedule(Duration.ofNanos(untilQuiet), () -> {
+            long untilDoubt = committing == null ? untilQuiet : acknowledgements.nanosLeft(env.nanoTime());
+            env.schedule(Duration.ofNanos(Math.min(untilQuiet, untilDoubt)), () -> {
                 awaitsQuiet = false;
                 watch();
             });
         }
+        if (committing != null) {
+            judge(committing);
+        }
+    }
+
+    /** A job may wait for much else than its commits, and goes on with that. */
+    private void judge(Job job) {
+        unansweredProbes = isAcknowledged() ? 0 : unansweredProbes + 1;
+        boolean isLost =
+                unansweredProbes > MOST_UNANSWERED_PROBES + acknowledgements.roundTripNanos() / PROBE_PERIOD.toNanos();
+        job.barCommits(isLost ? UNREACHABLE : null);
     }
 
     private void keepProbing(Runnable probe) {
@@ -153,11 +179,11 @@ final class Presence implements CommitGuard {
     /** Completes once a commit may start. It fails only if the job is cancelled. */
     CompletableFuture<Done> confirm(Job job) {
         confirming = true;
-        inDoubt |= line.mayHaveBeenCutOff();
+        inDoubt |= !isAcknowledged();
         probeIfDue();
         polledAt = env.nanoTime();
         return Futures.andFinally(
-                Futures.repeat(() -> inDoubt || polledAt - coveredFrom < 0 || awaitsRelay()
+                Futures.repeat(() -> inDoubt || polledAt - coveredFrom < 0 || awaitsRelay() || !isAcknowledged()
                         ? Futures.againAfter(job.sleep(ANSWER_POLL).thenRun(this::poll))
                         : Futures.stop()),
                 () -> confirming = false);
@@ -181,7 +207,6 @@ final class Presence implements CommitGuard {
             probeIfDue();
         } else if (line.hasAcknowledgedAll()) {
             inDoubt = false;
-            line.noteProven(now);
             resumedAt = now;
             long silence = now - probedAt;
             if (silence >= LONGEST_GAP_NANOS) {
@@ -204,6 +229,11 @@ final class Presence implements CommitGuard {
 
     private void probe(long now) {
         probedAt = now;
+        send();
+    }
+
+    private void send() {
+        acknowledgements.look(env.nanoTime());
         line.probe();
     }
 }

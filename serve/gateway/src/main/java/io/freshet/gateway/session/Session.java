@@ -63,7 +63,7 @@ final class Session {
         this.settings = facts.settings();
         this.prepared = facts.prepared();
         this.habit = facts.habit();
-        this.presence = new Presence(cluster.env(), new ClientLine(inbox, unattended, server.pauses()));
+        this.presence = new Presence(cluster.env(), new ClientLine(inbox, unattended), facts.acknowledgements());
         this.transactions = new Transactions(
                 cluster, facts.login(), settings, output, facts.ownCommits(), presence, this::endTransaction);
         this.caller = new Caller(
@@ -203,6 +203,7 @@ final class Session {
                                 : transactions.inBlock() ? Activity.State.IN_TRANSACTION : Activity.State.IDLE,
                         cluster.env().wallMicros());
         server.ticks().note(caller.activity().pid());
+        facts.acknowledgements().beforeAnswer(cluster.env().nanoTime());
         output.flush();
         facts.unanswered().noteAnswer();
     }

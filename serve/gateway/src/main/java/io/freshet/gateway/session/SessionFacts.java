@@ -1,5 +1,6 @@
 package io.freshet.gateway.session;
 
+import io.freshet.gateway.net.Delivery;
 import io.freshet.gateway.activity.Activity;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.net.Output;
@@ -19,7 +20,8 @@ record SessionFacts(
         PreparedStatements prepared,
         Habit habit,
         OwnCommits ownCommits,
-        UnansweredCommit unanswered) {
+        UnansweredCommit unanswered,
+        Acknowledgements acknowledgements) {
     /** Those of a client that has just logged in. */
     SessionFacts(SqlServer server, Inbox inbox, Output output, User login, Settings settings, Activity activity) {
         this(
@@ -31,6 +33,7 @@ record SessionFacts(
                 new PreparedStatements(server.statements()),
                 new Habit(),
                 new OwnCommits(),
-                new UnansweredCommit());
+                new UnansweredCommit(),
+ new Acknowledgements(() -> Delivery.of(inbox.channel), server.cluster().env().nanoTime()));
     }
 }

@@ -1,5 +1,7 @@
 package io.freshet.gateway.session;
 
+import io.freshet.gateway.net.Delivery;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.core.SqlError;
@@ -24,15 +26,15 @@ class PresenceTest {
     private boolean closed;
     private boolean hasBacklog = true;
     private boolean isRunning;
-    private boolean wasCutOff;
-    private final long startNanos = env.nanoTime();
+    private boolean isCut;
+    private long inputNanos = env.nanoTime();
     private int commits;
 
     @ParameterizedTest
     @ValueSource(ints = {2, 70, 149, 300, 2500})
     void onlyTheFirstCommitWaits(int roundTripMillis) {
         Duration roundTrip = Duration.ofMillis(roundTripMillis);
-        Presence presence = new Presence(env, new Distant(roundTrip));
+        Presence presence = presenceOf(new Distant(roundTrip));
         commit(presence);
         sim.runUntil(() -> commits == 1, roundTrip.multipliedBy(2).plusMillis(100));
         commit(presence);
@@ -43,7 +45,7 @@ class PresenceTest {
     @ValueSource(ints = {2, 70, 300, 2500})
     void aClientThatHasGoneCommitsNothing(int roundTripMillis) {
         closed = true;
-        commit(new Presence(env, new Distant(Duration.ofMillis(roundTripMillis))));
+        commit(presenceOf(new Distant(Duration.ofMillis(roundTripMillis))));
         sim.runFor(Duration.ofSeconds(20));
         assertThat(commits).isZero();
     }
@@ -51,7 +53,7 @@ class PresenceTest {
     @ParameterizedTest
     @ValueSource(ints = {300, 2500})
     void norDoesOneThatGoesJustAfterItHasAcknowledgedAProbe(int roundTripMillis) {
-        commit(new Presence(env, new Distant(Duration.ofMillis(roundTripMillis))));
+        commit(presenceOf(new Distant(Duration.ofMillis(roundTripMillis))));
         env.schedule(Duration.ofMillis(roundTripMillis / 2 + 10), () -> closed = true);
         sim.runFor(Duration.ofSeconds(20));
         assertThat(commits).isZero();
@@ -60,7 +62,7 @@ class PresenceTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 2, 70, 250})
     void norDoesOneThatHasGoneFromBehindAProxy(int roundTripMillis) {
-        commit(new Presence(env, new Proxy(Duration.ofMillis(roundTripMillis))));
+        commit(presenceOf(new Proxy(Duration.ofMillis(roundTripMillis))));
         sim.runFor(Duration.ofSeconds(20));
         assertThat(commits).isZero();
     }
@@ -70,7 +72,7 @@ class PresenceTest {
         hasBacklog = false;
         closed = true;
         sim.runFor(Duration.ofSeconds(2));
-        commit(new Presence(env, new Distant(Duration.ofMillis(2))));
+        commit(presenceOf(new Distant(Duration.ofMillis(2))));
         sim.runFor(Duration.ofSeconds(20));
 
         assertThat(commits).isZero();
@@ -79,7 +81,7 @@ class PresenceTest {
     @Test
     void aSlowCommitIsCancelledWithinTwoSecondsOfItsClientsLastInput() {
         hasBacklog = false;
-        var commit = new Presence(env, new Proxy(Duration.ofMillis(70))).pass(job, job::newWait);
+        var commit = presenceOf(new Proxy(Duration.ofMillis(70))).pass(job, job::newWait);
         sim.runFor(Duration.ofSeconds(2));
 
         assertThat(commit).isCompletedExceptionally();
@@ -106,18 +108,79 @@ class PresenceTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void afterACutEvenASmallRequestCommitsOnlyIfItsClientIsStillThere(boolean hasGone) {
-        hasBacklog = false;
-        wasCutOff = true;
+        Presence presence = afterAnAnswer(new Distant(Duration.ofMillis(2)), 4000);
         closed = hasGone;
-        Presence presence = new Presence(env, new Distant(Duration.ofMillis(2)));
         commit(presence);
         sim.runFor(Duration.ofMillis(100));
         assertThat(commits).isEqualTo(hasGone ? 0 : 1);
         assertThat(presence.isEvident()).isEqualTo(!hasGone);
     }
 
-    private void commitAfter(int runMillis, Presence.Line line) {
-        Presence presence = new Presence(env, line);
+    @ParameterizedTest
+    @CsvSource({"2, 5", "2, 900", "300, 1200"})
+    void aClientThatHasAcknowledgedARecentAnswerIsNotProbed(int roundTripMillis, int restMillis) {
+        Distant client = new Distant(Duration.ofMillis(roundTripMillis));
+        commit(afterAnAnswer(client, restMillis));
+
+        assertThat(commits).isOne();
+        assertThat(client.sent).isOne();
+    }
+
+    @Test
+    void anAnswerThatWasLostProvesNothing() {
+        isCut = true;
+        commit(afterAnAnswer(new Distant(Duration.ofMillis(2)), 5));
+        sim.runFor(Duration.ofSeconds(20));
+
+        assertThat(commits).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, true", "900, true", "900, false"})
+    void aCommitThatWaitsIsTakenBackWithinTwoSecondsOfTheLastAcknowledgement(int restMillis, boolean isCutOff) {
+        List<SqlError> reasons = new ArrayList<>();
+        var _ = afterAnAnswer(new Distant(Duration.ofMillis(2)), restMillis).pass(job, () -> {
+            job.onCancel(reasons::add);
+            return job.newWait();
+        });
+        isCut = isCutOff;
+        sim.runFor(Duration.ofMillis(isCutOff ? 1900 - restMillis : 20_000));
+
+        assertThat(reasons).hasSize(isCutOff ? 1 : 0);
+        assertThat(job.cancellation()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneThatFollowsALongWaitNeedsTheClientOnlyThen(boolean isHealed) {
+        List<SqlError> reasons = new ArrayList<>();
+        var _ = afterAnAnswer(new Distant(Duration.ofMillis(2)), 5).pass(job, job::newWait);
+        isCut = true;
+        sim.runFor(Duration.ofSeconds(5));
+        isCut = !isHealed;
+        sim.runFor(Duration.ofSeconds(1));
+        job.onCancel(reasons::add);
+
+        assertThat(reasons).hasSize(isHealed ? 0 : 1);
+    }
+
+    /** The client is answered, and its next small request arrives so much later. */
+    private Presence afterAnAnswer(Distant client, int restMillis) {
+        hasBacklog = false;
+        Acknowledgements acknowledgements = new Acknowledgements(client::delivery, env.nanoTime());
+        acknowledgements.beforeAnswer(env.nanoTime());
+        client.probe();
+        sim.runFor(Duration.ofMillis(restMillis));
+        inputNanos = env.nanoTime();
+        return new Presence(env, client, acknowledgements);
+    }
+
+    private Presence presenceOf(Distant client) {
+        return new Presence(env, client, new Acknowledgements(client::delivery, env.nanoTime()));
+    }
+
+    private void commitAfter(int runMillis, Distant line) {
+        Presence presence = presenceOf(line);
         isRunning = true;
         presence.watch();
         sim.runFor(Duration.ofMillis(runMillis));
@@ -158,20 +221,15 @@ class PresenceTest {
 
     private class Distant implements Presence.Line {
         private final Duration oneWay;
-        private int unacknowledged;
+        private int sent;
+        private int acknowledged;
 
         Distant(Duration roundTrip) {
             oneWay = roundTrip.dividedBy(2);
         }
 
-        @Override
-        public boolean mayHaveBeenCutOff() {
-            return wasCutOff;
-        }
-
-        @Override
-        public void noteProven(long nanos) {
-            wasCutOff = false;
+        Delivery delivery() {
+            return new Delivery(sent, acknowledged, false, 2 * oneWay.toNanos());
         }
 
         @Override
@@ -186,7 +244,7 @@ class PresenceTest {
 
         @Override
         public long seenNanos() {
-            return hasBacklog ? env.nanoTime() : startNanos;
+            return hasBacklog ? env.nanoTime() : inputNanos;
         }
 
         @Override
@@ -196,14 +254,17 @@ class PresenceTest {
 
         @Override
         public void probe() {
-            unacknowledged++;
+            int number = ++sent;
+            if (isCut) {
+                return;
+            }
             Runnable reset = () -> job.cancel(new SqlError(SqlState.QUERY_CANCELED, "the client has gone"));
-            env.schedule(oneWay, () -> env.schedule(oneWay, closed ? reset : () -> unacknowledged--));
+            env.schedule(oneWay, () -> env.schedule(oneWay, closed ? reset : () -> acknowledged = number));
         }
 
         @Override
         public boolean hasAcknowledgedAll() {
-            return unacknowledged == 0;
+            return acknowledged == sent;
         }
 
         @Override
