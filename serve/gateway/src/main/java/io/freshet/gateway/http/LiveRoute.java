@@ -136,7 +136,7 @@ final class LiveRoute {
         Member member = new Member(
                 LiveQuery.of(select, bindings),
                 Terms.ofLive(planned, statement, bindings, user.roleIn(planned.catalog()), Catalog.DEFAULT_PATH),
-                new PageEvents.Part(name, new PageEvents.Form(select.columns(), item.key())));
+                new PageEvents.Part(name, new PageForm(select.columns(), item.key())));
         job.memory().add(Allowance.spent());
         return member;
     }

@@ -3,149 +3,52 @@ package io.freshet.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.core.Moment;
-import io.freshet.core.SqlException;
-import io.freshet.core.SqlState;
-import io.freshet.core.row.RowBuilder;
-import io.freshet.core.row.RowReader;
-import io.freshet.core.storage.Slice;
+import io.freshet.core.row.Effort;
 import io.freshet.expr.value.JsonText;
 import io.freshet.gateway.live.Answer;
 import io.freshet.gateway.live.Edit;
 import io.freshet.gateway.live.PageTurn;
-import io.freshet.gateway.live.SortedRow;
 import io.freshet.gateway.subscribe.Feed;
 import io.freshet.gateway.subscribe.UpdateFormat;
 import io.freshet.mirror.Update;
-import io.freshet.plan.ColumnDef;
-import io.freshet.plan.JsonRows;
 import java.io.ByteArrayOutputStream;
-import java.util.Arrays;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
-/** The turns of a connection's live queries as server-sent events. What a query contributes is encoded once for all who watch it. */
+/**
+ * The turns of a connection's live queries as server-sent events. What a query contributes to a small turn is encoded once for all who watch it.
+ * A big turn is encoded a piece at a time, as its client takes it.
+ */
 final class PageEvents implements UpdateFormat {
-    /** Bigger answers are compared and encoded off the loop. */
+    /** Bigger answers are compared off the loop. */
     private static final long LIGHT_BYTES = 256 << 10;
+
+    private static final byte[] COMMA = {','};
+    private static final byte[] END = "}}\n\n".getBytes(UTF_8);
 
     private final Feed feed;
     private final ToLongFunction<Moment> lagMillis;
     private final List<Part> parts;
     private boolean cutShort;
 
+    /** The pieces of the big turn that is being written. */
+    private List<Supplier<byte[]>> pieces = List.of();
+
     /** A query under its name. */
     static final class Part {
         private final String name;
         private final byte[] label;
-        private final Form form;
+        private final PageForm form;
 
-        Part(String name, Form form) {
+        Part(String name, PageForm form) {
             StringBuilder text = new StringBuilder();
             JsonText.appendString(name, text);
             this.name = name;
             this.label = text.append(':').toString().getBytes(UTF_8);
             this.form = form;
-        }
-    }
-
-    /** How one query's rows are written. It has no state. */
-    static final class Form {
-        private final List<ColumnDef> columns;
-        private final int[] key;
-        private final JsonRows rows;
-        private final JsonRows keys;
-
-        /** @throws SqlException if a column of the key is not there, or two columns have one name */
-        Form(List<ColumnDef> columns, List<String> keyNames) {
-            Set<String> names = new HashSet<>();
-            for (ColumnDef column : columns) {
-                if (!names.add(column.name())) {
-                    throw new SqlException(
-                            SqlState.DUPLICATE_COLUMN, "column \"" + column.name() + "\" is given twice");
-                }
-            }
-            for (String name : keyNames) {
-                if (!names.remove(name)) {
-                    throw new SqlException(
-                            SqlState.UNDEFINED_COLUMN,
-                            "column \"" + name + "\" of the key is not one of the query's, or is named twice");
-                }
-            }
-            this.columns = columns;
-            this.key = keyNames.stream()
-                    .mapToInt(name -> ColumnDef.indexOf(columns, name))
-                    .toArray();
-            this.rows = new JsonRows(columns);
-            this.keys = new JsonRows(Arrays.stream(key).mapToObj(columns::get).toList());
-        }
-
-        private byte[] encode(String name, Edit edit, Answer answer) {
-            RowReader reader = new RowReader();
-            StringBuilder text = new StringBuilder("{");
-            if (key.length == 0) {
-                list("remove", edit.removed(), text, gone -> text.append(gone.place()));
-            } else {
-                Set<Slice> put = keysOfAdded(name, edit, answer);
-                List<Edit.Placed> deleted = edit.removed().stream()
-                        .filter(gone -> !put.contains(keyOf(gone.row(), reader)))
-                        .toList();
-                list(
-                        "delete",
-                        deleted,
-                        text,
-                        gone -> keys.append(
-                                reader.wrap(keyOf(gone.row(), reader).data()), text));
-            }
-            list(
-                    "put",
-                    edit.added(),
-                    text.append(','),
-                    added -> rows.append(added.row().readWith(reader), text));
-            list("at", edit.added(), text.append(','), added -> text.append(added.place()));
-            Events.joinLines(text, 0);
-            return text.append('}').toString().getBytes(UTF_8);
-        }
-
-        private Set<Slice> keysOfAdded(String name, Edit edit, Answer answer) {
-            RowReader reader = new RowReader();
-            Set<Slice> put = new HashSet<>();
-            edit.added().forEach(added -> put.add(keyOf(added.row(), reader)));
-            if (!put.isEmpty()
-                    && answer.rows().stream()
-                                    .filter(row -> put.contains(keyOf(row, reader)))
-                                    .count()
-                            > put.size()) {
-                throw new SqlException(
-                        SqlState.CARDINALITY_VIOLATION, "two rows of query \"" + name + "\" have the same key");
-            }
-            return put;
-        }
-
-        private Slice keyOf(SortedRow row, RowReader reader) {
-            return Slice.of(row.readWith(reader).project(key, new RowBuilder()).toBytes());
-        }
-
-        private static void list(
-                String field, List<Edit.Placed> rows, StringBuilder text, Consumer<Edit.Placed> element) {
-            text.append('"').append(field).append("\":[");
-            for (int i = 0; i < rows.size(); i++) {
-                text.append(i == 0 ? "" : ",");
-                element.accept(rows.get(i));
-            }
-            text.append(']');
-        }
-
-        @Override
-        public boolean equals(Object other) {
-            return other instanceof Form that && Arrays.equals(key, that.key) && columns.equals(that.columns);
-        }
-
-        @Override
-        public int hashCode() {
-            return columns.hashCode();
         }
     }
 
@@ -167,29 +70,64 @@ final class PageEvents implements UpdateFormat {
 
     @Override
     public byte[] encode(Update update, int piece) {
-        ByteArrayOutputStream out = new ByteArrayOutputStream(512);
-        out.writeBytes(Json.open(feed.frontierOf(update), new StringBuilder("data: "))
+        if (!isHeavy(update)) {
+            ByteArrayOutputStream out = new ByteArrayOutputStream(512);
+            write(update, true, each -> out.writeBytes(each.get()));
+            return out.toByteArray();
+        }
+        if (piece == 0) {
+            Effort.spend(((PageTurn) update).changedBytes());
+            List<Supplier<byte[]>> all = new ArrayList<>();
+            write(update, false, all::add);
+            pieces = all;
+        }
+        return pieces.get(piece).get();
+    }
+
+    @Override
+    public boolean endsWith(Update update, int piece) {
+        boolean isLast = piece >= pieces.size() - 1;
+        if (isLast) {
+            pieces = List.of();
+        }
+        return isLast;
+    }
+
+    private void write(Update update, boolean isShared, Consumer<Supplier<byte[]>> out) {
+        out.accept(() -> Json.open(feed.frontierOf(update), new StringBuilder("data: "))
                 .append(",\"lag_ms\":")
                 .append(lagMillis.applyAsLong(update.moment()))
                 .append(update instanceof PageTurn turn && turn.isWhole() ? ",\"whole\":true" : "")
                 .append(",\"changes\":{")
                 .toString()
                 .getBytes(UTF_8));
-        int start = out.size();
+        boolean isFirst = true;
         for (int query = 0; update instanceof PageTurn turn && query < parts.size(); query++) {
             Part part = parts.get(query);
             Edit edit = turn.edit(query);
             Answer answer = turn.answer(query);
-            if (edit != null && !edit.isEmpty()) {
-                if (out.size() > start) {
-                    out.write(',');
-                }
-                out.writeBytes(part.label);
-                out.writeBytes(edit.encoding(part.form, () -> part.form.encode(part.name, edit, answer)));
+            if (edit == null || edit.isEmpty()) {
+                continue;
+            }
+            if (!isFirst) {
+                out.accept(() -> COMMA);
+            }
+            isFirst = false;
+            out.accept(() -> part.label);
+            if (isShared) {
+                out.accept(() -> edit.encoding(part.form, () -> bytesOf(part.form.stretches(part.name, edit, answer))));
+            } else {
+                part.form.stretches(part.name, edit, answer).forEach(each -> out.accept(() -> bytesOf(List.of(each))));
             }
         }
-        out.writeBytes("}}\n\n".getBytes(UTF_8));
-        return out.toByteArray();
+        out.accept(() -> END);
+    }
+
+    private static byte[] bytesOf(List<Consumer<StringBuilder>> stretches) {
+        StringBuilder text = new StringBuilder();
+        stretches.forEach(stretch -> stretch.accept(text));
+        Events.joinLines(text, 0);
+        return text.toString().getBytes(UTF_8);
     }
 
     @Override

@@ -34,7 +34,7 @@ public final class SortedRow implements Comparable<SortedRow> {
         return Datum.fromRow(Arrays.copyOfRange(bytes, start, bytes.length));
     }
 
-    long heapBytes() {
+    public long heapBytes() {
         return OVERHEAD_BYTES + (long) bytes.length;
     }
 

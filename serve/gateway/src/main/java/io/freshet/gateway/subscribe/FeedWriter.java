@@ -76,7 +76,7 @@ public final class FeedWriter {
                     return;
                 }
                 if (writeSome(piece)) {
-                    nextPiece = (nextPiece + 1) % UpdateFormat.pieces(update);
+                    nextPiece = format.endsWith(update, nextPiece) ? 0 : nextPiece + 1;
                     unfinished = nextPiece == 0 ? null : update;
                 }
                 if (output.size() >= TURN_BYTES || update.isStreamed() || !output.hasRoom()) {

@@ -20,6 +20,11 @@ public interface UpdateFormat {
         return Math.max(1, update.changes().size());
     }
 
+    /** Asked once a piece has been written. A format may cut a heavy update in its own way. */
+    default boolean endsWith(Update update, int piece) {
+        return piece == pieces(update) - 1;
+    }
+
     /** Writes what a stream has in place of the start of its first bytes, and says how many of those that stands for. */
     default int open(byte[] first, Output output) {
         return 0;

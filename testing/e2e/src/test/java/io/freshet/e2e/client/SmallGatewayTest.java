@@ -1,5 +1,9 @@
 package io.freshet.e2e.client;
 
+import java.io.InputStream;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -57,6 +61,29 @@ class SmallGatewayTest {
 
     private static Client connect(int gateway) throws SQLException {
         return new Client(cluster.connect(gateway));
+    }
+
+    @Test
+    void oneRequestForManyBigAnswersIsSentAPieceAtATime() throws Exception {
+        try (Client client = connect(2)) {
+            client.run(
+                    "CREATE TABLE a.notes (id int PRIMARY KEY, note text)",
+                    "INSERT INTO a.notes SELECT g, repeat('x', 500) FROM generate_series(1, 20000) g",
+                    "CREATE MATERIALIZED VIEW notes AS TABLE a.notes",
+                    "SELECT count(*) FROM notes");
+        }
+        String queries = IntStream.range(0, 32)
+                .mapToObj(n -> "\"q" + n + "\":{\"sql\":\"SELECT * FROM notes ORDER BY id\"}")
+                .collect(Collectors.joining(",", "{\"queries\":{", "}}"));
+        try (HttpClient http = HttpClient.newHttpClient();
+                InputStream events = http.send(
+                                HttpTest.request(cluster, "/live")
+                                        .POST(HttpRequest.BodyPublishers.ofString(queries))
+                                        .build(),
+                                HttpResponse.BodyHandlers.ofInputStream())
+                        .body()) {
+            events.skipNBytes(32L * 20_000 * 500);
+        }
     }
 
     @Test

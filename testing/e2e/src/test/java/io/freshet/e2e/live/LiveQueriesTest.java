@@ -1,5 +1,6 @@
 package io.freshet.e2e.live;
 
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Base64;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -121,6 +122,28 @@ class LiveQueriesTest {
             assertThat(stream.rows("view"))
                     .containsExactly("2|2025-03-05T02:00:00+00:00")
                     .isEqualTo(stream.rows("value"));
+        }
+    }
+
+    @Test
+    void aTurnOfManyPiecesIsOneEvent() throws Exception {
+        write("INSERT INTO a.loads SELECT g, 1, g FROM generate_series(5, 20000) g");
+        try (LiveStream stream = new LiveStream(Map.of(
+                "placed", Item.of("SELECT id FROM board ORDER BY id"),
+                "keyed", Item.of("SELECT id FROM board ORDER BY id").by("id")))) {
+            stream.connect(cluster, 1, LiveStream.passwordOf(cluster));
+            while (stream.rows("keyed").size() < 20_000) {
+                var _ = stream.nextChange();
+            }
+            write("DELETE FROM a.loads WHERE id % 4 = 0");
+            var _ = stream.nextChange();
+
+            assertThat(stream.rows("keyed"))
+                    .isEqualTo(stream.rows("placed"))
+                    .isEqualTo(IntStream.range(1, 20_000)
+                            .filter(id -> id % 4 != 0)
+                            .mapToObj(String::valueOf)
+                            .toList());
         }
     }
 
