@@ -143,7 +143,7 @@ public record CatalogDelta(long version, List<CatalogEntry.Key> removed, List<Pu
                         .toList());
     }
 
-    /** This delta, with each source that it drops and each view that it makes again at the positions that they have turned out to have. */
+    /** This delta, with each source that it drops, each view that it makes again and each birth at the positions that they have turned out to have. */
     public CatalogDelta reaching(Frontier heads) {
         return new CatalogDelta(
                 version,
@@ -161,6 +161,7 @@ public record CatalogDelta(long version, List<CatalogEntry.Key> removed, List<Pu
             when in == version && heads.has(name) ->
                 new Property.FormerSource(name, in, Math.max(last, heads.position(name)));
             case Property.MadeAgain made when made.heads() == null -> new Property.MadeAgain(made.object(), heads);
+            case Property.BirthRecord births -> births.mapHeads(known -> known == null ? heads.withoutTime() : known);
             default -> entry;
         };
     }

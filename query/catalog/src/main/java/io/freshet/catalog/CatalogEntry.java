@@ -84,6 +84,9 @@ public sealed interface CatalogEntry
         MADE_IN,
         @Tag(72)
         MADE_AGAIN,
+        @Tag(73)
+        @Since(8)
+        BIRTHS,
         @Tag(200)
         EXPIRY,
         @Tag(201)

@@ -1,5 +1,7 @@
 package io.freshet.catalog;
 
+import io.freshet.plan.Upstream;
+import java.util.Objects;
 import io.freshet.core.Frontier;
 import io.freshet.core.Hashing;
 import io.freshet.plan.TableDef;
@@ -185,6 +187,9 @@ final class FormerNames {
     /** Ends a batch. Marks the names that it has passed on, and notes which of them read no source that they did not read before. */
     void settle(Catalog before) {
         settleHiddenTables(before);
+        if (before.tables().stream().anyMatch(this::hasEnded)) {
+            outdateEarlierNames();
+        }
         if (catalog.namesVersion() < catalog.version()) {
             return;
         }
@@ -201,6 +206,15 @@ final class FormerNames {
                     .flatMap(new FormerNames(before)::leastFrontierOf)
                     .ifPresent(least -> catalog.set(new Property.Naming(object.id(), null, null, least)));
         }
+    }
+
+    /** Whether the log's later changes, or their absence, may no longer say what becomes of a table that is read by this definition. */
+    private boolean hasEnded(TableDef table) {
+        return table.copiedAt() != Upstream.COPYING
+                && catalog.table(table.id())
+                        .filter(next -> next.columns().equals(table.columns())
+                                && Objects.equals(next.upstream(), table.upstream()))
+                        .isEmpty();
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.freshet.catalog;
 
+import java.util.function.UnaryOperator;
 import io.freshet.catalog.access.Privilege;
 import io.freshet.catalog.access.RoleChange;
 import io.freshet.core.Frontier;
@@ -387,6 +388,41 @@ public sealed interface Property extends CatalogEntry {
         @Override
         public Key key() {
             return new Key(Kind.MADE_AGAIN, object);
+        }
+    }
+
+    /**
+     * See {@link Births}.
+     *
+     * @param object a role, or a plain view that has been replaced
+     */
+    @Tag(143)
+    @Since(BirthRecord.SINCE)
+    record BirthRecord(long object, List<Birth> births) implements Property {
+        static final int SINCE = 8;
+
+        /**
+         * @param of the plain views and groups that the role got in one commit, or the view itself
+         * @param heads where the sources stood then. The log fills it in.
+         */
+        public record Birth(List<Long> of, @Nullable Frontier heads) {}
+
+        BirthRecord mapHeads(UnaryOperator<@Nullable Frontier> change) {
+            return new BirthRecord(
+                    object,
+                    births.stream()
+                            .map(birth -> new Birth(birth.of, change.apply(birth.heads)))
+                            .toList());
+        }
+
+        @Override
+        public boolean belongsIn(Catalog catalog) {
+            return catalog.has(object) || catalog.kept.has(object);
+        }
+
+        @Override
+        public Key key() {
+            return new Key(Kind.BIRTHS, object);
         }
     }
 

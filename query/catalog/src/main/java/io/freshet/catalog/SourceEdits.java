@@ -53,6 +53,7 @@ final class SourceEdits {
         next.sources.remove(source.name());
         next.followed.remove(source.name());
         edit.formerNames.leaveSource(source.name());
+        new Births(next).forget(source.name());
         edit.roleChanges.add(new RoleChange.SettleRevocations(source.name(), Long.MAX_VALUE));
     }
 

@@ -1,5 +1,6 @@
 package io.freshet.gateway.http;
 
+import io.freshet.core.Frontier;
 import io.freshet.catalog.NameSearch;
 import io.freshet.catalog.ViewDef;
 import io.freshet.core.Moment;
@@ -62,20 +63,8 @@ final class ViewRoutes {
                                                 request.terms(),
                                                 new ViewRows(update.moment(), update.changes(), update.heapBytes())));
                             }
-                            CompletableFuture<ViewRows> read = cluster.stoppedReads()
-                                    .watch(
-                                            request.view(),
-                                            job.await(cluster.mirror()
-                                                    .read(
-                                                            request.view(),
-                                                            request.filter(),
-                                                            cluster.names()
-                                                                    .atLeast(
-                                                                            request.terms()
-                                                                                    .premises(),
-                                                                            cluster.minFrontiers()
-                                                                                    .minFrontier(
-                                                                                            request.settings())))));
+Frontier least = request.terms().atLeast(cluster.minFrontiers().minFrontier(request.settings()), cluster);
+CompletableFuture<ViewRows> read = cluster.stoppedReads().watch(request.view(), job.await(cluster.mirror().read(request.view(), request.filter(), least)));
                             return cluster.failingRows()
                                     .name(job, user, List.of(request.view()), read)
                                     .thenApply(rows -> contents(request, rows));

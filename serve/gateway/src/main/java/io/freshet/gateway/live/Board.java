@@ -197,6 +197,9 @@ final class Board {
     }
 
     private void reach(Clock own, Moment moment) {
+        if (!hub.isCheckedFor(moment, this)) {
+            return;
+        }
         nextTarget = null;
         List<Answer> answers = Binding.answersAt(bindings, moment);
         isWaiting = answers == null;

@@ -1,5 +1,8 @@
 package io.freshet.gateway.live;
 
+import io.freshet.core.Check;
+import io.freshet.core.Moment;
+import java.util.LinkedHashSet;
 import io.freshet.catalog.Catalog;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
@@ -56,6 +59,7 @@ public final class LiveQueries {
     private final Queue<Runnable> woken = new ConcurrentLinkedQueue<>();
     private final Queue<Board> boards = new ArrayDeque<>();
     private final AtomicBoolean isWorking = new AtomicBoolean();
+    private final Set<Board> unchecked = new LinkedHashSet<>();
     private Set<Clock> unused = Set.of();
     private long checkedVersion = -1;
 
@@ -156,6 +160,19 @@ public final class LiveQueries {
         return found;
     }
 
+    /** Whether the tracks are known to hold at a moment. If not, the board looks again once the catalog has told. */
+    boolean isCheckedFor(Moment moment, Board board) {
+        if (moment.isNamedBy(checkedVersion)) {
+            return true;
+        }
+        if (unchecked.add(board) && unchecked.size() == 1) {
+            var _ = cluster.controller()
+                    .catalogAt(Check.notNull(moment.namesVersion(), "a version"))
+                    .thenRun(() -> wake(() -> {}));
+        }
+        return false;
+    }
+
     private void checkCatalog() {
         Catalog catalog = cluster.catalog();
         if (catalog.version() != checkedVersion) {
@@ -166,6 +183,8 @@ public final class LiveQueries {
                     end(track, reason);
                 }
             }
+            unchecked.forEach(this::attend);
+            unchecked.clear();
         }
     }
 

@@ -123,7 +123,7 @@ final class InputOpener {
                                 input.view(),
                                 filter,
                                 input.wanted(limit),
-                                cluster.names().atLeast(names, leastFrontier()),
+                                cluster.names().atLeast(names, leastFrontier().join(scope.birthOf(names))),
                                 cluster.env())
                 : at.pin().read(input.view(), filter, input.wanted(limit));
     }

@@ -1,5 +1,7 @@
 package io.freshet.gateway.query;
 
+import io.freshet.catalog.Births;
+import io.freshet.catalog.Premise;
 import io.freshet.core.Frontier;
 import io.freshet.core.row.RowBatch;
 import io.freshet.gateway.async.Done;
@@ -42,6 +44,11 @@ public interface ReadScope {
     /** The earlier commits of its session, or null if a view that is read as it stands need not hold them. */
     default @Nullable OwnCommits ownCommits() {
         return null;
+    }
+
+    /** See {@link Births#least}. */
+    default Frontier birthOf(List<Premise> names) {
+        return Frontier.EMPTY;
     }
 
     /** Does what must come before its {@link #snapshot} is taken. */

@@ -58,7 +58,7 @@ public record FeedRequest(
                         view,
                         filter,
                         terms.resumed(after, List.of(view), cluster),
-                        cluster.names().atLeast(terms.premises(), manner.minFrontier()),
+                        terms.atLeast(manner.minFrontier(), cluster),
                         manner.progressInterval(),
                         manner.everyStep() ? SubscriptionRequest.Steps.EVERY : SubscriptionRequest.Steps.MERGED)));
     }
@@ -90,7 +90,7 @@ public record FeedRequest(
                         catalog,
                         queries,
                         terms.resumed(after, views, cluster),
-                        cluster.names().atLeast(terms.premises(), manner.minFrontier()),
+                        terms.atLeast(manner.minFrontier(), cluster),
                         manner.progressInterval(),
                         inOrder)));
     }

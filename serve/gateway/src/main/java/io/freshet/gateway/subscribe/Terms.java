@@ -1,5 +1,6 @@
 package io.freshet.gateway.subscribe;
 
+import io.freshet.catalog.Births;
 import io.freshet.catalog.Catalog;
 import io.freshet.catalog.Premise;
 import io.freshet.catalog.Property;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param heirs see {@link Trades#heirs}. A need passes to the heir of an object that is gone.
  * @param outputs what a plain view makes of each row; null if the rows are shown as they are
+ * @param birth the least frontier that it may be shown, or resume from. See {@link Births}.
  */
 public record Terms(
         List<Premise> premises,
@@ -36,17 +38,18 @@ public record Terms(
         Map<Long, Long> heirs,
         List<ColumnDef> columns,
         @Nullable List<Expr> outputs,
-        Viewpoint viewpoint) {
+        Viewpoint viewpoint,
+        Frontier birth) {
     /** It computes constants, so call it where that may take long. */
     public static Terms of(
             Planned planned, Bound.Subscribe statement, Bindings bindings, long role, List<String> searchPath) {
-        return of(planned, statement, bindings, role + " " + searchPath, statement.isLive());
+        return of(planned, statement, bindings, role, searchPath, statement.isLive());
     }
 
     /** The same for a subscription to a query that is served as a live one, even if it is only a filter. */
     public static Terms ofLive(
             Planned planned, Bound.Subscribe statement, Bindings bindings, long role, List<String> searchPath) {
-        return of(planned, statement, bindings, role + " " + searchPath, true);
+        return of(planned, statement, bindings, role, searchPath, true);
     }
 
     /** Those of live queries that advance together. They have no columns in common. */
@@ -64,11 +67,12 @@ public record Terms(
                         .orElse(Map.of()),
                 List.of(),
                 null,
-                Viewpoint.together(parts.stream().map(Terms::viewpoint).toList()));
+                Viewpoint.together(parts.stream().map(Terms::viewpoint).toList()),
+ parts.stream().map(Terms::birth).reduce(Frontier.EMPTY, Frontier::join));
     }
 
     private static Terms of(
-            Planned planned, Bound.Subscribe statement, Bindings bindings, String asker, boolean isLive) {
+            Planned planned, Bound.Subscribe statement, Bindings bindings, long role, List<String> searchPath, boolean isLive) {
         return new Terms(
                 planned.prepared().lookups().premises(),
                 planned.needs().stream()
@@ -82,7 +86,8 @@ public record Terms(
                         : statement.shown().rows().outputs().stream()
                                 .map(output -> Constants.fix(output, bindings))
                                 .toList(),
-                Viewpoint.of(planned, statement, bindings, asker, isLive));
+                Viewpoint.of(planned, statement, bindings, role + " " + searchPath, isLive),
+ new Births(planned.catalog()).least(planned.prepared().lookups().premises(), role));
     }
 
     /** For a materialized view under its full name. */
@@ -98,7 +103,12 @@ public record Terms(
                 Map.of(),
                 view.columns(),
                 null,
-                Viewpoint.NONE);
+                Viewpoint.NONE, Frontier.EMPTY);
+    }
+
+    /** What its first frontier must cover, if the client asks for this much. */
+    public Frontier atLeast(Frontier wanted, Cluster cluster) {
+        return cluster.names().atLeast(premises, wanted.join(birth));
     }
 
     /** Whether the name that was found still stands for anything. */
@@ -163,6 +173,11 @@ public record Terms(
     @Nullable
     Frontier resumed(@Nullable Frontier shown, List<ViewDef> views, Cluster cluster) {
         Frontier after = cluster.history().resumed(viewpoint.resumed(shown), views);
+        if (after != null && !after.covers(birth)) {
+            throw new SqlException(
+                    SqlState.SNAPSHOT_TOO_OLD,
+                    "cannot resume after \"" + after + "\": the role could not read the view as it is now");
+        }
         Catalog catalog = cluster.catalog();
         for (Premise premise : premises) {
             if (after != null

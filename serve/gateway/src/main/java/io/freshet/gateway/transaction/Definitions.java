@@ -1,5 +1,6 @@
 package io.freshet.gateway.transaction;
 
+import io.freshet.catalog.Births;
 import io.freshet.catalog.Catalog;
 import io.freshet.catalog.CatalogChange;
 import io.freshet.catalog.PendingConflict;
@@ -348,13 +349,13 @@ public final class Definitions {
     }
 
     CompletableFuture<Done> commit(Job job, @Nullable TransactionId id) {
-        return LockWaits.outlast(cluster, job, () -> {
+        return takeMomentForBirths(job).thenCompose(_ -> LockWaits.outlast(cluster, job, () -> {
                     if (!replaced.isEmpty()) {
                         // Its followers may have other plans by now.
                         var _ = catalog();
                     }
                     return CatalogCommits.commit(cluster, job, guarded(), id, unreached::addAll);
-                })
+                }))
                 .exceptionallyCompose(failure -> (Futures.hasState(failure, SqlState.STATEMENT_COMPLETION_UNKNOWN)
                                 ? Futures.done()
                                 : fences.undo(job))
@@ -366,6 +367,13 @@ public final class Definitions {
                 })
                 .thenCompose(_ -> dropped.awaitGone(job))
                 .thenCompose(_ -> replaced.awaitSwitch(job, CatalogChange.onlyReplace(guarded())));
+    }
+
+    /** The log places a birth at its latest moments, which must have all that was committed before. */
+    private CompletableFuture<?> takeMomentForBirths(Job job) {
+        return new Births(overlaid).areDue()
+                ? Futures.attempt(() -> job.await(cluster.controller().takeMoment()))
+                : Futures.done();
     }
 
     /** Lets go of what was prepared for a commit that has not happened. */

@@ -1,5 +1,6 @@
 package io.freshet.gateway.transaction;
 
+import io.freshet.catalog.Births;
 import io.freshet.catalog.Catalog;
 import io.freshet.catalog.CatalogChange;
 import io.freshet.catalog.Premise;
@@ -366,6 +367,12 @@ public final class Transaction implements ReadScope {
             snapshot = new Snapshot(cluster);
         }
         return sources.serialReads(snapshot, contested);
+    }
+
+    @Override
+    public Frontier birthOf(List<Premise> names) {
+        Catalog committed = cluster.catalog();
+        return new Births(committed).least(names, user().roleIn(committed));
     }
 
     @Override

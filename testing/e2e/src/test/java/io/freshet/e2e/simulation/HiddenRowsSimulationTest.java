@@ -1,0 +1,140 @@
+package io.freshet.e2e.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.core.Frontier;
+import io.freshet.sim.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A query is never run on rows from before its reader was let in, or on a table that has ended. */
+class HiddenRowsSimulationTest {
+    private static final String OPEN =
+            "CREATE OR REPLACE VIEW open AS SELECT note FROM loads WHERE depot NOT IN (SELECT depot FROM a.closed)";
+
+    private final Scenario scenario = new Scenario(1);
+    private final Simulation sim = scenario.sim;
+    private final SqlGateways gateways = new SqlGateways(scenario);
+    private final SqlClient admin = SqlClient.patient(sim, gateways, "gateway-1");
+    private final SqlClient reader =
+            SqlClient.patient(sim, gateways, "gateway-1").as("ana");
+
+    @BeforeEach
+    void define() {
+        scenario.loaded = false;
+        run("CREATE TABLE a.loads (depot int PRIMARY KEY, note text)");
+        run("CREATE TABLE a.closed (depot int PRIMARY KEY)");
+        run("INSERT INTO a.loads VALUES (1, 'plain'), (2, 'secret')");
+        run("CREATE MATERIALIZED VIEW loads AS TABLE a.loads");
+        run("CREATE USER ana PASSWORD '" + SqlClient.PASSWORD + "'; CREATE ROLE staff");
+        run("TABLE loads");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        SELECT 1                      | GRANT SELECT ON open TO ana
+        SELECT 1                      | GRANT SELECT ON open TO PUBLIC
+        GRANT staff TO ana            | GRANT SELECT ON open TO staff
+        GRANT SELECT ON open TO staff | GRANT staff TO ana
+        """)
+    void aFrontierFromBeforeTheRightIsRefused(String early, String late) {
+        run(OPEN);
+        run(early);
+        run("INSERT INTO a.closed VALUES (2)");
+        run(late);
+
+        Frontier first = subscribe("");
+        assertThat(reader.rows).singleElement().asString().contains("plain");
+        Map<String, Long> earlier = first.toMap();
+        earlier.merge("a", -1L, Long::sum);
+        assertThat(reader.run(declare("AFTER '" + Frontier.of(earlier) + "'")).state())
+                .isEqualTo("72000");
+
+        // Another way to the same right takes nothing from the first.
+        run("INSERT INTO a.loads VALUES (3, 'new')");
+        run("CREATE ROLE other; GRANT SELECT ON open TO other; GRANT other TO ana; " + late);
+        subscribe("AFTER '" + first + "'");
+        assertThat(reader.rows).singleElement().asString().contains("new");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReaderWaitsForViewsThatAreBehindItsRight(boolean isReplaced) {
+        if (isReplaced) {
+            run("CREATE VIEW open AS SELECT note FROM loads WHERE depot = 1; GRANT SELECT ON open TO ana");
+        }
+        scenario.lagReplicas(Duration.ofSeconds(5));
+        run("INSERT INTO a.closed VALUES (2)");
+        run(OPEN + "; GRANT SELECT ON open TO ana");
+
+        subscribe("");
+        assertThat(reader.rows).singleElement().asString().contains("plain");
+    }
+
+    @Test
+    void soDoesAQuery() {
+        scenario.lagReplicas(Duration.ofSeconds(5));
+        run("UPDATE a.loads SET note = 'mended' WHERE depot = 2");
+        run("CREATE VIEW open AS SELECT note FROM loads WHERE depot = 2; GRANT SELECT ON open TO ana");
+
+        assertThat(admin.run("TABLE open").value()).isEqualTo("secret");
+        assertThat(reader.run("TABLE open").value()).isEqualTo("mended");
+    }
+
+    @Test
+    void aRightCanBeGrantedWhileEverySourceIsAway() {
+        run(OPEN);
+        sim.network().cut((from, to) -> from.matches("[ab]-.*") != to.matches("[ab]-.*"));
+        sim.runFor(Duration.ofSeconds(3));
+
+        run("GRANT SELECT ON open TO ana");
+    }
+
+    @Test
+    void aGatewayThatHasNotHeardOfATablesEndShowsNoLaterMoment() {
+        run("INSERT INTO a.closed VALUES (2)");
+        SqlClient watcher = SqlClient.patient(sim, gateways, "gateway-2");
+        assertThat(watcher.run("DECLARE c CURSOR FOR SUBSCRIBE"
+                                + " (SELECT note FROM loads WHERE depot IN (SELECT depot FROM a.closed)); FETCH 1 c")
+                        .state())
+                .isNull();
+        sim.network().cut((from, to) -> (from + " " + to).matches("gateway-2 controller.*|controller.* gateway-2"));
+        run("DROP TABLE a.closed");
+        run("UPDATE a.loads SET note = 'later'");
+
+        List<SqlClient.Answer> answers = new ArrayList<>();
+        watcher.query("FETCH 100 c; ".repeat(50), answers::add);
+        sim.runFor(Duration.ofSeconds(5));
+        sim.network().heal();
+        sim.runUntil(() -> !answers.isEmpty());
+        assertThat(watcher.rows.toString()).doesNotContain("later", "plain");
+        assertThat(answers.getFirst().state()).isEqualTo("42P01");
+    }
+
+    private void run(String sql) {
+        SqlClient.Answer answer = admin.run(sql);
+        assertThat(answer.state()).as(answer.message()).isNull();
+    }
+
+    private static String declare(String after) {
+        return "CLOSE ALL; DECLARE c CURSOR FOR SUBSCRIBE open " + after + "; FETCH 10 c";
+    }
+
+    /** Leaves the lines that have rows with the reader, and gives their frontier. */
+    private Frontier subscribe(String after) {
+        SqlClient.Answer answer = reader.run(declare(after));
+        while (answer.succeeded() && reader.rows.stream().allMatch(line -> line.get(1).equals("0"))) {
+            answer = reader.run("FETCH 10 c");
+        }
+        assertThat(answer.state()).as(answer.message()).isNull();
+        reader.rows.removeIf(line -> line.get(1).equals("0"));
+        return Frontier.parse(reader.rows.getFirst().getFirst());
+    }
+}
