@@ -73,7 +73,8 @@ public final class MinFrontiers {
      * @throws SqlException 72000 if it is from before the sources were restored
      */
     public Frontier minFrontier(Settings settings) {
-        Frontier frontier = settings.minFrontier().known();
+        Frontier frontier =
+                settings.minFrontier().known().join(settings.minFrontier().awaitedIn(cluster.catalog()));
         cluster.history().checkReachable(frontier);
         if (frontier.sources().isEmpty()) {
             return frontier;

@@ -54,10 +54,6 @@ record LeastFrontier(Frontier positions, SortedMap<String, String> places) {
                 .toList();
     }
 
-    LeastFrontier join(Frontier reached) {
-        return new LeastFrontier(positions.join(reached), places);
-    }
-
     @Override
     public String toString() {
         return Stream.concat(

@@ -1,5 +1,7 @@
 package io.freshet.gateway.settings;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.SourceDef;
 import io.freshet.core.Frontier;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +13,9 @@ public final class MinFrontier {
     private Map<String, String> unfoundPlaces = Map.of();
     private List<String> uncheckedSources = List.of();
     private Frontier known = Frontier.EMPTY;
+
+    /** What {@code freshet.wait_for} has reached, by the source's id. */
+    private final Map<Long, Frontier> awaited = new HashMap<>(0);
 
     MinFrontier() {}
 
@@ -40,8 +45,29 @@ public final class MinFrontier {
                 uncheckedSources.stream().filter(other -> !other.equals(source)).toList();
     }
 
-    String joinedWith(Frontier reached) {
-        return least.join(reached).toString();
+    /** Has the session's later reads reflect a position too. No rollback undoes that, since the client has been told that they will. */
+    public void noteAwaited(SourceDef source, long position) {
+        awaited.merge(source.id(), Frontier.of(source.name(), position), Frontier::join);
+    }
+
+    /** The positions that it has waited for. Those of a dropped source say nothing of another that takes its name. */
+    public Frontier awaitedIn(Catalog catalog) {
+        if (awaited.isEmpty()) {
+            return Frontier.EMPTY;
+        }
+        awaited.keySet()
+                .retainAll(catalog.followed().stream().map(SourceDef::id).toList());
+        return awaited.values().stream().reduce(Frontier.EMPTY, Frontier::join);
+    }
+
+    /** As a client is shown it. */
+    String text() {
+        return new LeastFrontier(awaited.values().stream().reduce(least.positions(), Frontier::join), least.places())
+                .toString();
+    }
+
+    void forgetAwaited() {
+        awaited.clear();
     }
 
     void use(LeastFrontier asked) {

@@ -2,7 +2,6 @@ package io.freshet.gateway.settings;
 
 import io.freshet.catalog.Catalog;
 import io.freshet.catalog.Property;
-import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.PostgresCatalog;
@@ -122,7 +121,7 @@ public final class Settings implements AutoCloseable {
 
     public Optional<String> find(String name) {
         return Setting.named(name)
-                .map(this::get)
+                .map(setting -> setting == Setting.MIN_FRONTIER ? minFrontier.text() : get(setting))
                 .or(() -> Optional.ofNullable(current.getOrDefault(key(name), defined.get(key(name)))));
     }
 
@@ -156,6 +155,9 @@ public final class Settings implements AutoCloseable {
         newValueBytes += weight(key) + weight(accepted);
         pending = lasting;
         use(changed);
+        if (!local && accepted.isEmpty() && key.equals(Setting.MIN_FRONTIER.sqlName())) {
+            minFrontier.forgetAwaited();
+        }
     }
 
     /** About what an {@link #undo} that is made now keeps alive, beyond what one made at the last call does. */
@@ -178,6 +180,7 @@ public final class Settings implements AutoCloseable {
 
     /** As in PostgreSQL, this leaves the role as it is. */
     public void resetAll() {
+        minFrontier.forgetAwaited();
         pending = withRoleOf(pending);
         use(withRoleOf(current));
     }
@@ -271,11 +274,6 @@ public final class Settings implements AutoCloseable {
 
     public MinFrontier minFrontier() {
         return minFrontier;
-    }
-
-    /** Has the session's later reads reflect this frontier too. */
-    public void raiseMinFrontier(Frontier reached) {
-        set(Setting.MIN_FRONTIER.sqlName(), minFrontier.joinedWith(reached), false);
     }
 
     public Prepare prepare() {

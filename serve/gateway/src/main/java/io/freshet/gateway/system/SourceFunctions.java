@@ -42,9 +42,8 @@ final class SourceFunctions {
                         ? CatchingUp.awaitSource(cluster, job, name).thenCompose(_ -> position.get())
                         : CompletableFuture.completedFuture(head))
                 .thenApply(head -> {
-                    Frontier reached = Frontier.of(name, head);
-                    caller.settings().raiseMinFrontier(reached);
-                    return Datum.of(reached.toString());
+                    caller.settings().minFrontier().noteAwaited(source, head);
+                    return Datum.of(Frontier.of(name, head).toString());
                 });
     }
 }

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.entry;
 
+import io.freshet.catalog.Catalog;
+import io.freshet.catalog.CatalogChange;
+import io.freshet.catalog.SourceDef;
 import io.freshet.core.SqlException;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +23,25 @@ class SettingsTest {
         Map<String, String> values = new HashMap<>();
         settings.report(values::put);
         return values;
+    }
+
+    @Test
+    void anAwaitedPositionOutlastsARollbackButNotItsSourceOrAReset() {
+        SourceDef source = new SourceDef(100, "k", "kafka", List.of());
+        settings.minFrontier().noteAwaited(source, 24);
+        settings.endTransaction(false);
+
+        assertThat(awaitedWith(source)).isEqualTo("k:24").isEqualTo(settings.get("freshet.min_frontier"));
+        assertThat(awaitedWith(new SourceDef(101, "k", "kafka", List.of()))).isEmpty();
+        settings.minFrontier().noteAwaited(source, 25);
+        settings.set("freshet.min_frontier", null, false);
+        assertThat(awaitedWith(source)).isEmpty();
+    }
+
+    private String awaitedWith(SourceDef source) {
+        return settings.minFrontier()
+                .awaitedIn(Catalog.empty(List.of()).apply(new CatalogChange.CreateSource(source)))
+                .toString();
     }
 
     @ParameterizedTest
