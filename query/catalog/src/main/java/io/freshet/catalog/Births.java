@@ -114,8 +114,8 @@ public final class Births {
             if (!role.equals(old)) {
                 Stream<Long> views = role.grants().keySet().stream()
                         .filter(view -> selects(role, view) && !selects(old, view) && mayHideRows(view));
-                Stream<Long> groups = role.groups().stream()
-                        .filter(group -> !old.groups().contains(group) && readsAPlainView(group));
+                Stream<Long> groups =
+                        role.groups().stream().filter(group -> !old.groups().contains(group) && readsAPlainView(group));
                 note(
                         role.id(),
                         Stream.concat(views, groups).sorted().toList(),

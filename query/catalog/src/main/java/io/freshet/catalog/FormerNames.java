@@ -1,12 +1,12 @@
 package io.freshet.catalog;
 
-import io.freshet.plan.Upstream;
-import java.util.Objects;
 import io.freshet.core.Frontier;
 import io.freshet.core.Hashing;
 import io.freshet.plan.TableDef;
+import io.freshet.plan.Upstream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 

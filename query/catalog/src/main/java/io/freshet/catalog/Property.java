@@ -1,6 +1,5 @@
 package io.freshet.catalog;
 
-import java.util.function.UnaryOperator;
 import io.freshet.catalog.access.Privilege;
 import io.freshet.catalog.access.RoleChange;
 import io.freshet.core.Frontier;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.freshet.gateway;
 
-import io.freshet.gateway.net.Channels;
 import io.freshet.connect.api.Connectors;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.gateway.activity.SessionDirectory;
@@ -17,6 +16,7 @@ import io.freshet.gateway.limit.Throttle;
 import io.freshet.gateway.live.LiveQueries;
 import io.freshet.gateway.monitor.Metrics;
 import io.freshet.gateway.monitor.Monitor;
+import io.freshet.gateway.net.Channels;
 import io.freshet.gateway.net.ClientTls;
 import io.freshet.gateway.net.Listener;
 import io.freshet.gateway.session.RequestLoops;
@@ -111,7 +111,8 @@ public final class GatewayNode implements Node {
             }
             return new RequestLoops(env, servers);
         };
-        SqlServer.Places places = new SqlServer.Places(loops.apply(COMMITS)::serverFor, loops.apply(READS)::serverFor, Channels::move);
+        SqlServer.Places places =
+                new SqlServer.Places(loops.apply(COMMITS)::serverFor, loops.apply(READS)::serverFor, Channels::move);
         List<Listener.Server> sql = new ArrayList<>();
         List<Listener.Server> http = new ArrayList<>();
         for (int i = 1; i <= env.config().get(ClusterSetting.GATEWAY_LOOPS); i++) {

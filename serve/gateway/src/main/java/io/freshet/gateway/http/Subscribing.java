@@ -1,7 +1,5 @@
 package io.freshet.gateway.http;
 
-import org.jspecify.annotations.Nullable;
-import io.freshet.gateway.settings.Settings;
 import io.freshet.catalog.Catalog;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -13,6 +11,7 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.settings.Setting;
+import io.freshet.gateway.settings.Settings;
 import io.freshet.gateway.statement.Planned;
 import io.freshet.gateway.subscribe.Viewpoint;
 import io.freshet.gateway.system.Caller;
@@ -31,6 +30,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Binds subscriptions for requests, which have no session. It remembers the plans that one loop has used last. */
 final class Subscribing {
@@ -80,7 +80,9 @@ final class Subscribing {
 
     static Planned plan(Parsed subscribe, Catalog catalog, User user) {
         String zone = settingsOf(user, catalog).zone();
-        Environment environment = new Environment(catalog, SystemCatalog.OBJECTS, () -> 0).as(user.roleIn(catalog)).inZone(zone);
+        Environment environment = new Environment(catalog, SystemCatalog.OBJECTS, () -> 0)
+                .as(user.roleIn(catalog))
+                .inZone(zone);
         Planned planned = Planned.of(catalog, zone, zone, Sql.bind(subscribe, environment, List.of()), _ -> true)
                 .allowedFor(user);
         // Before any is made, since a call may sleep or lock.

@@ -126,7 +126,13 @@ record ViewRequest(
 
     /** @param toFilter turns a condition on the rows that are shown into one on those that are stored */
     private static ViewRequest read(
-            Claim memory, Exchange exchange, Catalog catalog, User user, ViewDef view, Terms terms, UnaryOperator<Expr> toFilter) {
+            Claim memory,
+            Exchange exchange,
+            Catalog catalog,
+            User user,
+            ViewDef view,
+            Terms terms,
+            UnaryOperator<Expr> toFilter) {
         List<Expr> conditions = new ArrayList<>();
         Map<String, String> settings = new HashMap<>();
         Exchange.wellFormed(() -> exchange.uri().parameters()).forEach((parameter, values) -> {

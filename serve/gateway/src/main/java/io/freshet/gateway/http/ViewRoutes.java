@@ -1,8 +1,8 @@
 package io.freshet.gateway.http;
 
-import io.freshet.core.Frontier;
 import io.freshet.catalog.NameSearch;
 import io.freshet.catalog.ViewDef;
+import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.row.RowBatch;
 import io.freshet.expr.value.JsonText;
@@ -63,8 +63,12 @@ final class ViewRoutes {
                                                 request.terms(),
                                                 new ViewRows(update.moment(), update.changes(), update.heapBytes())));
                             }
-Frontier least = request.terms().atLeast(cluster.minFrontiers().minFrontier(request.settings()), cluster);
-CompletableFuture<ViewRows> read = cluster.stoppedReads().watch(request.view(), job.await(cluster.mirror().read(request.view(), request.filter(), least)));
+                            Frontier least = request.terms()
+                                    .atLeast(cluster.minFrontiers().minFrontier(request.settings()), cluster);
+                            CompletableFuture<ViewRows> read = cluster.stoppedReads()
+                                    .watch(
+                                            request.view(),
+                                            job.await(cluster.mirror().read(request.view(), request.filter(), least)));
                             return cluster.failingRows()
                                     .name(job, user, List.of(request.view()), read)
                                     .thenApply(rows -> contents(request, rows));

@@ -103,7 +103,9 @@ final class TableTrack implements Track {
 
     @Override
     public @Nullable SqlError whyGone(Catalog catalog) {
-        TableDef present = catalog.table(table.id()).or(() -> catalog.tableOfRelation(table.relation())).orElse(null);
+        TableDef present = catalog.table(table.id())
+                .or(() -> catalog.tableOfRelation(table.relation()))
+                .orElse(null);
         if (present == null) {
             return new SqlError(SqlState.UNDEFINED_TABLE, "a table that this live query reads has been dropped");
         }

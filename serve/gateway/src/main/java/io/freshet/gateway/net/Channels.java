@@ -4,7 +4,6 @@ import io.freshet.runtime.Env;
 import io.freshet.runtime.real.NettyEnv;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPromise;
-import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.util.AttributeKey;

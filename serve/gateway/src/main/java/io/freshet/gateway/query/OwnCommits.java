@@ -1,9 +1,9 @@
 package io.freshet.gateway.query;
 
-import io.freshet.plan.Plan;
-import io.freshet.catalog.ViewDef;
 import io.freshet.catalog.Catalog;
+import io.freshet.catalog.ViewDef;
 import io.freshet.core.Frontier;
+import io.freshet.plan.Plan;
 import io.freshet.plan.TableDef;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -39,8 +39,9 @@ public final class OwnCommits {
         List<ViewDef> views = plan.find(Plan.ViewScan.class).stream()
                 .flatMap(scan -> catalog.view(scan.viewId()).stream())
                 .toList();
-        List<TableDef> tables =
-                plan.find(Plan.TableScan.class).stream().map(Plan.TableScan::table).toList();
+        List<TableDef> tables = plan.find(Plan.TableScan.class).stream()
+                .map(Plan.TableScan::table)
+                .toList();
         return to(new Origins(catalog, views, tables).allTables().toList());
     }
 

@@ -1,6 +1,5 @@
 package io.freshet.gateway.session;
 
-import io.freshet.runtime.Env;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -10,15 +9,14 @@ import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.copy.CopyException;
-import io.freshet.gateway.net.Channels;
 import io.freshet.gateway.net.Listener;
 import io.freshet.gateway.net.Output;
 import io.freshet.gateway.settings.Setting;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.gateway.wire.Backend;
 import io.freshet.gateway.wire.Frontend;
+import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
-import io.freshet.runtime.real.NettyEnv;
 import io.freshet.source.Transaction;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -158,18 +156,19 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
     /** A client may have sent a write and gone while no loop watched its socket, so the new one looks before it serves. */
     private void moveTo(SqlServer target) {
         Env loop = target.cluster().env();
-        places.mover().move(
-                channel,
-                loop,
-                () -> {
-                    settle(session.movedTo(target));
-                    target.cluster().meters().moves().increment();
-                    if (gone) {
-                        onClosed();
-                    }
-                    loop.afterNextPoll(this::run);
-                },
-                () -> end(null));
+        places.mover()
+                .move(
+                        channel,
+                        loop,
+                        () -> {
+                            settle(session.movedTo(target));
+                            target.cluster().meters().moves().increment();
+                            if (gone) {
+                                onClosed();
+                            }
+                            loop.afterNextPoll(this::run);
+                        },
+                        () -> end(null));
     }
 
     private boolean wantsToMove() {

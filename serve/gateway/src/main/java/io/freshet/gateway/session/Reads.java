@@ -1,6 +1,5 @@
 package io.freshet.gateway.session;
 
-import io.freshet.gateway.query.OwnCommits;
 import io.freshet.catalog.Catalog;
 import io.freshet.catalog.ViewDef;
 import io.freshet.core.Frontier;
@@ -23,6 +22,7 @@ import io.freshet.gateway.live.LiveQuery;
 import io.freshet.gateway.query.Answer;
 import io.freshet.gateway.query.CatchingUp;
 import io.freshet.gateway.query.Constants;
+import io.freshet.gateway.query.OwnCommits;
 import io.freshet.gateway.query.QueryExplainer;
 import io.freshet.gateway.query.QueryRunner;
 import io.freshet.gateway.query.ViewExplainer;

@@ -1,8 +1,8 @@
 package io.freshet.gateway.session;
 
-import io.freshet.gateway.net.Delivery;
 import io.freshet.gateway.activity.Activity;
 import io.freshet.gateway.auth.User;
+import io.freshet.gateway.net.Delivery;
 import io.freshet.gateway.net.Output;
 import io.freshet.gateway.query.OwnCommits;
 import io.freshet.gateway.settings.Settings;
@@ -34,6 +34,7 @@ record SessionFacts(
                 new Habit(),
                 new OwnCommits(),
                 new UnansweredCommit(),
- new Acknowledgements(() -> Delivery.of(inbox.channel), server.cluster().env().nanoTime()));
+                new Acknowledgements(
+                        () -> Delivery.of(inbox.channel), server.cluster().env().nanoTime()));
     }
 }

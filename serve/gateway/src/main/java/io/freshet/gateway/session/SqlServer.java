@@ -1,15 +1,15 @@
 package io.freshet.gateway.session;
 
-import io.freshet.runtime.Env;
-import io.freshet.gateway.net.Channels;
 import io.freshet.gateway.activity.SessionDirectory;
 import io.freshet.gateway.auth.Users;
 import io.freshet.gateway.cluster.Cluster;
+import io.freshet.gateway.net.Channels;
 import io.freshet.gateway.net.ClientTls;
 import io.freshet.gateway.statement.Statements;
 import io.freshet.gateway.subscribe.Feeds;
 import io.freshet.gateway.system.SystemCatalog;
 import io.freshet.gateway.wire.FrontendDecoder;
+import io.freshet.runtime.Env;
 import io.freshet.runtime.Ticks;
 import io.freshet.runtime.config.ClusterSetting;
 import io.netty.channel.Channel;

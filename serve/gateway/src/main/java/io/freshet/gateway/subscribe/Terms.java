@@ -68,11 +68,16 @@ public record Terms(
                 List.of(),
                 null,
                 Viewpoint.together(parts.stream().map(Terms::viewpoint).toList()),
- parts.stream().map(Terms::birth).reduce(Frontier.EMPTY, Frontier::join));
+                parts.stream().map(Terms::birth).reduce(Frontier.EMPTY, Frontier::join));
     }
 
     private static Terms of(
-            Planned planned, Bound.Subscribe statement, Bindings bindings, long role, List<String> searchPath, boolean isLive) {
+            Planned planned,
+            Bound.Subscribe statement,
+            Bindings bindings,
+            long role,
+            List<String> searchPath,
+            boolean isLive) {
         return new Terms(
                 planned.prepared().lookups().premises(),
                 planned.needs().stream()
@@ -87,7 +92,7 @@ public record Terms(
                                 .map(output -> Constants.fix(output, bindings))
                                 .toList(),
                 Viewpoint.of(planned, statement, bindings, role + " " + searchPath, isLive),
- new Births(planned.catalog()).least(planned.prepared().lookups().premises(), role));
+                new Births(planned.catalog()).least(planned.prepared().lookups().premises(), role));
     }
 
     /** For a materialized view under its full name. */
@@ -103,7 +108,8 @@ public record Terms(
                 Map.of(),
                 view.columns(),
                 null,
-                Viewpoint.NONE, Frontier.EMPTY);
+                Viewpoint.NONE,
+                Frontier.EMPTY);
     }
 
     /** What its first frontier must cover, if the client asks for this much. */

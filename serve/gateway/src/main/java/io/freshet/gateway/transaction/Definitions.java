@@ -349,7 +349,8 @@ public final class Definitions {
     }
 
     CompletableFuture<Done> commit(Job job, @Nullable TransactionId id) {
-        return takeMomentForBirths(job).thenCompose(_ -> LockWaits.outlast(cluster, job, () -> {
+        return takeMomentForBirths(job)
+                .thenCompose(_ -> LockWaits.outlast(cluster, job, () -> {
                     if (!replaced.isEmpty()) {
                         // Its followers may have other plans by now.
                         var _ = catalog();

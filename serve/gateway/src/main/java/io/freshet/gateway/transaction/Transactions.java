@@ -60,7 +60,13 @@ public final class Transactions {
 
     /** Starts outside any transaction. When one ends, {@code onEnd} is told whether it committed. */
     public Transactions(
-            Cluster cluster, User user, Settings settings, Output output, OwnCommits ownCommits, CommitGuard guard, Consumer<Boolean> onEnd) {
+            Cluster cluster,
+            User user,
+            Settings settings,
+            Output output,
+            OwnCommits ownCommits,
+            CommitGuard guard,
+            Consumer<Boolean> onEnd) {
         this.cluster = cluster;
         this.user = user;
         this.settings = settings;

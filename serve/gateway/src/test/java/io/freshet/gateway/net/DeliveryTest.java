@@ -2,7 +2,6 @@ package io.freshet.gateway.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.core.Check;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;

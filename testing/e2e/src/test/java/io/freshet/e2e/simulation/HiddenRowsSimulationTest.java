@@ -130,7 +130,8 @@ class HiddenRowsSimulationTest {
     /** Leaves the lines that have rows with the reader, and gives their frontier. */
     private Frontier subscribe(String after) {
         SqlClient.Answer answer = reader.run(declare(after));
-        while (answer.succeeded() && reader.rows.stream().allMatch(line -> line.get(1).equals("0"))) {
+        while (answer.succeeded()
+                && reader.rows.stream().allMatch(line -> line.get(1).equals("0"))) {
             answer = reader.run("FETCH 10 c");
         }
         assertThat(answer.state()).as(answer.message()).isNull();

@@ -1,11 +1,10 @@
 package io.freshet.e2e.simulation;
 
 import io.freshet.gateway.cluster.Cluster;
-import io.freshet.gateway.statement.Statements;
-import io.freshet.gateway.system.SystemCatalog;
-import java.util.function.IntFunction;
 import io.freshet.gateway.net.Channels;
 import io.freshet.gateway.session.SqlServer;
+import io.freshet.gateway.statement.Statements;
+import io.freshet.gateway.system.SystemCatalog;
 import io.freshet.runtime.Env;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -16,6 +15,7 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.ByteArrayOutputStream;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,9 +82,9 @@ final class SqlSocket {
                 server.pauses());
         IntFunction<SqlServer> place = _ -> gateway.nanoTime() / STAY_NANOS % 2 == 0 ? other : server;
         return new SqlServer.Places(place, place, (_, target, arrived, _) -> {
- moves++;
- target.execute(arrived);
-});
+            moves++;
+            target.execute(arrived);
+        });
     }
 
     private final class Sender extends ChannelOutboundHandlerAdapter {
