@@ -101,8 +101,9 @@ class HiddenRowsSimulationTest {
     void aGatewayThatHasNotHeardOfATablesEndShowsNoLaterMoment() {
         run("INSERT INTO a.closed VALUES (2)");
         SqlClient watcher = SqlClient.patient(sim, gateways, "gateway-2");
-        assertThat(watcher.run("DECLARE c CURSOR FOR SUBSCRIBE"
-                                + " (SELECT note FROM loads WHERE depot IN (SELECT depot FROM a.closed)); FETCH 1 c")
+        assertThat(watcher.run(
+                                "DECLARE c CURSOR FOR SUBSCRIBE"
+                                        + " (SELECT note FROM loads WHERE depot NOT IN (SELECT depot FROM a.closed)); FETCH 1 c")
                         .state())
                 .isNull();
         sim.network().cut((from, to) -> (from + " " + to).matches("gateway-2 controller.*|controller.* gateway-2"));
@@ -114,7 +115,7 @@ class HiddenRowsSimulationTest {
         sim.runFor(Duration.ofSeconds(5));
         sim.network().heal();
         sim.runUntil(() -> !answers.isEmpty());
-        assertThat(watcher.rows.toString()).doesNotContain("later", "plain");
+        assertThat(watcher.rows.toString()).doesNotContain("later", "secret");
         assertThat(answers.getFirst().state()).isEqualTo("42P01");
     }
 
