@@ -46,6 +46,7 @@ public sealed interface Property extends CatalogEntry {
                     Eras _,
                     MadeAgain _,
                     MadeIn _,
+                    BirthRecord _,
                     UnfinishedRun _,
                     Backups _,
                     FormerNames _,
