@@ -100,6 +100,7 @@ class HiddenRowsSimulationTest {
     @Test
     void aGatewayThatHasNotHeardOfATablesEndShowsNoLaterMoment() {
         run("INSERT INTO a.closed VALUES (2)");
+        run("REFRESH MATERIALIZED VIEW loads");
         SqlClient watcher = SqlClient.patient(sim, gateways, "gateway-2");
         assertThat(watcher.run(
                                 "DECLARE c CURSOR FOR SUBSCRIBE"
