@@ -403,7 +403,9 @@ public sealed interface Property extends CatalogEntry {
         static final int SINCE = 8;
 
         /**
-         * @param of the plain views and groups that the role got in one commit, or the view itself
+         * What began in one commit.
+         *
+         * @param of the plain views and groups that the role got, or the view itself
          * @param heads where the sources stood then. The log fills it in.
          */
         public record Birth(List<Long> of, @Nullable Frontier heads) {}
