@@ -29,10 +29,10 @@ import org.slf4j.LoggerFactory;
  * that most of their folders are old, so after they have restarted the controller's bookmark decides. The doubt is logged,
  * since the group's own {@link ReplicatedGroup#memory} ends with its next command.
  *
- * <p>If the controller is away, the replicas' word is enough to take requests. A moment may still name more, so the new
- * commits reach no replica until the controller has made its check.
+ * <p>It also waits for every gateway. One that has seen more overrules the controller, and then only an operator lets the source go on.
  *
- * <p>A gateway that has seen more overrules both, whenever it says so. Then only an operator lets the source go on.
+ * <p>If the controller is away, it takes requests once all replicas and all gateways vouch for the log, since then nothing is lost
+ * that anybody has seen. A moment may still name more, so the new commits reach no replica until the controller has made its check.
  */
 final class Continuity {
     private static final Logger LOG = LoggerFactory.getLogger(Continuity.class);
@@ -43,6 +43,9 @@ final class Continuity {
     /** How long the controller has before the witnesses' word is taken. */
     private static final Duration HEAD_START = Duration.ofSeconds(1);
 
+    /** How long an operator who accepts a loss waits for the gateways. One that tells of another later stops the source again. */
+    private static final Duration LAST_CALL = Duration.ofSeconds(2);
+
     private static final Duration SETTLING_PERIOD = Duration.ofMillis(500);
 
     private final Env env;
@@ -51,14 +54,13 @@ final class Continuity {
     private final Feeds feeds;
     private final Testimonies gateways;
     private final long startNanos;
-    private final Timer patience;
     private final Timer settling;
     private final Set<Runnable> waiting = new LinkedHashSet<>();
     private Doubt doubt;
     private @Nullable SqlError refusal;
     private Verdict controller = Verdict.AWAITED;
     private boolean tookWitnesses;
-    private boolean haveTestified;
+    private Timer lastCall = () -> {};
 
     /** How often the grounds for going on have changed, so that an entry which was proposed on earlier ones ends no doubt. */
     private long turns;
@@ -90,15 +92,12 @@ final class Continuity {
         }
         if (doubt == Doubt.CONTRADICTED) {
             explain();
-        } else if (isNew()) {
-            // A new cluster's gateways start last, and have seen nothing.
-            gateways.waitNoLonger();
         }
-        gateways.await(() -> haveTestified = true);
-        this.patience = env.schedule(PATIENCE, this::losePatience);
         this.settling = env.every(SETTLING_PERIOD, () -> {
+            gateways.review();
             askWitnesses();
             settle();
+            losePatience();
         });
     }
 
@@ -140,6 +139,10 @@ final class Continuity {
         turns++;
         if (bookmark == null || group.continues(bookmark)) {
             controller = Verdict.CONTINUES;
+            if (bookmark == null && isNew()) {
+                // It has never served, and a new cluster's gateways start last.
+                gateways.waive();
+            }
             continues.accept(true);
             if (doubt == Doubt.CONTRADICTED && refusal != null) {
                 explain();
@@ -170,8 +173,10 @@ final class Continuity {
         };
     }
 
-    /** An operator gives up the commits that only gateways know of. Those that views have read are the controller's to give up. */
+    /** An operator gives up the commits that only gateways know of, silent ones too. Those that views have read are the controller's to give up. */
     void acceptLoss(Consumer<ProbeProtocol.LossAccepted> answer) {
+        lastCall.cancel();
+        lastCall = env.schedule(LAST_CALL, gateways::waive);
         gateways.await(() -> {
             if (doubt == Doubt.CONTRADICTED) {
                 gateways.giveUp();
@@ -208,6 +213,7 @@ final class Continuity {
             if (turn != turns) {
                 return;
             }
+            refusal = null;
             if (doubt == Doubt.LOST) {
                 skipUsedPositions();
             }
@@ -229,7 +235,7 @@ final class Continuity {
     }
 
     void stop() {
-        patience.cancel();
+        lastCall.cancel();
         settling.cancel();
         gateways.stop();
         waiting.clear();
@@ -257,9 +263,8 @@ final class Continuity {
         if (doubt != Doubt.UNPROVEN
                 || controller != Verdict.AWAITED
                 || tookWitnesses
-                || !haveTestified
                 || env.nanoTime() - startNanos < HEAD_START.toNanos()
-                || gateways.showALoss()
+                || !gateways.vouch()
                 || !feeds.isWitnessed()) {
             return;
         }
@@ -281,7 +286,10 @@ final class Continuity {
     }
 
     private void losePatience() {
-        if (!takesRequests() && refusal == null) {
+        boolean awaitsGateways = controller == Verdict.CONTINUES && doubt != Doubt.CONTRADICTED;
+        if (!takesRequests()
+                && (refusal == null || awaitsGateways)
+                && env.nanoTime() - startNanos >= PATIENCE.toNanos()) {
             explain();
         }
     }
@@ -299,7 +307,17 @@ final class Continuity {
         } else if (controller == Verdict.AWAITED) {
             refuse(
                     "waits for the controller",
-                    "Most of its voters have restarted, and its replicas can't vouch that their disks forgot nothing.");
+                    "Most of its voters have restarted, and its replicas and the gateways can't vouch that their disks forgot nothing.");
+        } else if (!gateways.silent().isEmpty()) {
+            String silent = String.join(", ", gateways.silent());
+            if (refusal == null) {
+                LOG.warn("This source takes no requests until it has heard from {}.", silent);
+            }
+            refuse(
+                    "waits for " + silent,
+                    "Most of its voters have restarted, and a gateway may know of commits that their disks forgot. Bring it back, drain it"
+                            + " with --stopped, or do without its word: freshet accept-loss "
+                            + env.self().source());
         }
     }
 

@@ -16,7 +16,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "accept-loss",
         description = {
-            "Let a source go on without commits that a gateway has seen, and its voters' folders lack.",
+            "Let a source go on without commits that a gateway has seen, and its voters' folders lack, or without the word of a gateway that is away.",
             "Those commits are then lost for good. Use it only if the voters' current folders can't be put back."
         })
 final class AcceptLossCommand extends ClusterCommand {
@@ -48,6 +48,7 @@ final class AcceptLossCommand extends ClusterCommand {
     static String describe(LossAccepted answer, String source) {
         return answer.wasAny()
                 ? "Source " + source + " has given up the commits that it lost."
-                : "No gateway knows of commits that source " + source + " lacks. Nothing was changed.";
+                : "No gateway that answers knows of commits that source " + source
+                        + " lacks. Nothing was changed in its tables, and it waits for no other gateway.";
     }
 }

@@ -19,6 +19,8 @@ import io.freshet.mirror.forward.ForwardingMirror;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.config.Role;
+import io.freshet.source.SourceWitnesses;
 import io.freshet.source.SourceWriter;
 import io.freshet.source.TransactionResult;
 import java.time.Duration;
@@ -41,6 +43,9 @@ final class Clients implements Node {
     private final History history;
     private final ControllerClient controller;
     final Mirror mirror;
+    /** Null on a tool, for which no source waits. */
+    final @Nullable SourceWitnesses witnesses;
+
     private final Map<String, SourceWriter> writers = new TreeMap<>();
     private final List<String> unanswered = new ArrayList<>();
 
@@ -51,7 +56,10 @@ final class Clients implements Node {
         this.mirror = ForwardingMirror.start(env);
         this.controller = new ControllerClient(env, mirror::adopt);
         mirror.adopt(controller.catalog());
-        env.config().sources().forEach(source -> writers.put(source, SourceWriter.connect(env, source)));
+        this.witnesses = env.self().role() == Role.GATEWAY ? SourceWitnesses.start(env) : null;
+        for (String source : env.config().sources()) {
+            writers.put(source, witnesses == null ? SourceWriter.connect(env, source) : witnesses.writer(env, source));
+        }
         soon(40, this::write);
         soon(40, this::write);
         env.every(Duration.ofMillis(130), () -> whileLoaded(this::read));

@@ -17,11 +17,11 @@ import io.freshet.sim.Simulation;
 import io.freshet.sinks.RealTargets;
 import io.freshet.sinks.run.Endings;
 import io.freshet.sinks.run.SinkAdmin;
-import io.freshet.source.SourceWitnesses;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +62,7 @@ final class SqlGateways {
                 Meters.in(env.metrics()),
                 throttle,
                 new TransactionIds(env, gateway.controller()),
-                SourceWitnesses.start(env),
+                Objects.requireNonNull(gateway.witnesses),
                 new Connectors(new PostgresConnector(env)),
                 new SinkAdmin(env, targets, new Endings(env, gateway.controller(), targets)));
         servers.put(

@@ -101,6 +101,44 @@ class WitnessSimulationTest extends ForgettingScenario {
         insert(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nothingIsAnsweredHoweverLongTheGatewayThatKnowsIsSilent(boolean isPaused) {
+        loseACommitThatNoMomentHad();
+        sim.network().heal();
+        if (isPaused) {
+            sim.node("gateway-1").pause();
+        } else {
+            sim.network().isolate("gateway-1");
+        }
+        writer = SqlClient.patient(sim, sql, "gateway-2");
+        sim.runFor(ofSeconds(30));
+        assertThat(refusalOfWrites()).contains("waits for gateway-1");
+
+        sim.node("gateway-1").resume();
+        sim.network().heal();
+        sim.runFor(ofSeconds(30));
+        assertThat(refusalOfWrites()).contains("has lost commits that a gateway has seen");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"returns", "is done without"})
+    void aSourceThatLostNothingGoesOnAtItsNextPositionWhenTheSilentGateway(String fate) {
+        long last = commitOne();
+        sim.node("gateway-2").losePower();
+        source.forEach(SimNode::restart);
+        sim.runFor(ofSeconds(12));
+        assertThat(refusalOfWrites()).contains("waits for gateway-2");
+
+        if (fate.equals("returns")) {
+            sim.node("gateway-2").restart();
+            sim.runFor(ofSeconds(2));
+        } else {
+            assertThat(acceptLoss()).isEqualTo(new LossAccepted(false, null));
+        }
+        assertThat(commitOne()).isEqualTo(last + 1);
+    }
+
     @Test
     void acceptingALossDoesNotOverruleTheViews() {
         List<SimDisk.Copy> old = copies(source);
@@ -142,6 +180,20 @@ class WitnessSimulationTest extends ForgettingScenario {
     }
 
     @Test
+    void replicasThatLaggedDoNotVouchForACommitThatTheGatewaysHaveForgotten() {
+        List<SimDisk.Copy> old = cutOffTheReplicas();
+        commitOne();
+        sim.runFor(ofSeconds(1));
+        nodes(sim.config().names(Role.CONTROLLER)).forEach(SimNode::kill);
+        source.forEach(SimNode::kill);
+        nodes(sim.config().names(Role.GATEWAY)).forEach(SimNode::restart);
+        writer = client();
+        putBack(source, old);
+        sim.network().heal();
+        assertThat(refusalOfWrites()).contains("waits for the controller");
+    }
+
+    @Test
     void noViewReadsOtherCommitsAtPositionsThatOnlyAMomentHad() {
         putBack(source, writeOnOldFoldersUntilTheSourceStops());
         assertThat(refusalOfWrites()).contains("has lost commits that a gateway has seen");
@@ -157,20 +209,29 @@ class WitnessSimulationTest extends ForgettingScenario {
         assertThat(sql.run("SELECT count(*) FROM a.ids WHERE id > 100")).isEqualTo("10");
     }
 
-    /** Gives the folders that have the forgotten commits. */
-    private List<SimDisk.Copy> writeOnOldFoldersUntilTheSourceStops() {
+    /** Gives the voters' folders as they were before. */
+    private List<SimDisk.Copy> cutOffTheReplicas() {
         List<SimDisk.Copy> old = copies(source);
         sim.network().isolate(sim.config().replicas("a").toArray(String[]::new));
         sim.config().replicas("a").forEach(replica -> sim.network().breakLinks(replica, 1));
         sim.runFor(ofSeconds(1));
-        IntStream.range(0, 5).forEach(_ -> commitOne());
+        return old;
+    }
+
+    /** Gives the folders that have the forgotten commits, of which only the controller has heard. */
+    private List<SimDisk.Copy> writeOnOldFoldersUntilTheSourceStops() {
+        sim.network().cut((from, to) -> from.equals("gateway-1") && to.matches("a-\\d"));
+        writer.query("INSERT INTO a.ids VALUES (" + ++rows + ")", _ -> {});
+        sim.runFor(ofMillis(100));
+        sim.network().omit((protocol, _) -> protocol.matches("source-(writer|witness).*"));
+        sim.network().heal();
+        List<SimDisk.Copy> old = cutOffTheReplicas();
         sim.runFor(ofSeconds(1));
         List<SimDisk.Copy> whole = copies(source);
         List<SimNode> controllers = nodes(sim.config().names(Role.CONTROLLER));
         controllers.forEach(SimNode::kill);
         source.forEach(SimNode::kill);
-        // They would contradict the replicas.
-        nodes(sim.config().names(Role.GATEWAY)).forEach(SimNode::restart);
+        sim.network().omit((_, _) -> false);
         writer = client();
         sim.runFor(ofSeconds(1));
         putBack(source, old);
