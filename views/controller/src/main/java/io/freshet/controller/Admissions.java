@@ -7,6 +7,7 @@ import io.freshet.core.SqlState;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.Role;
 import io.freshet.runtime.config.ShardMap;
 import io.freshet.runtime.config.SpokenVersion;
 import io.freshet.runtime.config.VersionException;
@@ -62,7 +63,7 @@ final class Admissions {
         }
     }
 
-    /** Removes the draining nodes that nothing depends on any more. */
+    /** Removes the draining nodes that nothing depends on any more, and takes back those of a source that is in use. */
     void removeDrained(Predicate<NodeSpec> hasWork) {
         List<NodeSpec> draining =
                 env.config().nodes().stream().filter(NodeSpec::draining).toList();
@@ -74,10 +75,11 @@ final class Admissions {
                 .filter(node -> hasHadGrace(node) && !hasWork.test(node))
                 .map(NodeSpec::name)
                 .toList();
-        if (!drained.isEmpty() && !logging) {
-            var removal = new ControllerCalls.ChangeMembership(
-                    Membership.Change.removing(drained), env.config().epoch());
-            waiting.add(new Request(removal, _ -> {}));
+        List<NodeSpec> needed = neededAmong(draining);
+        if (!logging && !needed.isEmpty()) {
+            changeNow(Membership.Change.joining(needed));
+        } else if (!logging && !drained.isEmpty()) {
+            changeNow(Membership.Change.removing(drained));
         }
         proceed();
     }
@@ -126,6 +128,7 @@ final class Admissions {
         try {
             next = current.apply(request.call().change());
             requireFreeNames(next);
+            requireKeptSources(request.call().change());
             SpokenVersion.require(next.spokenVersion(), env.current().version().own());
         } catch (IllegalArgumentException | VersionException e) {
             request.reply()
@@ -140,6 +143,31 @@ final class Admissions {
         }
         // Even an unchanged membership is logged, which proves that this is still the leader.
         record(next, () -> request.reply().accept(new ControllerCalls.Members(next)));
+    }
+
+    private void requireKeptSources(Membership.Change change) {
+        for (NodeSpec node : env.config().nodes()) {
+            if (isVoterInUse(node)
+                    && (change.drain().contains(node.name()) || change.remove().contains(node.name()))) {
+                throw new IllegalArgumentException(
+                        "the cluster can't do without the voters of source " + node.source());
+            }
+        }
+    }
+
+    private boolean isVoterInUse(NodeSpec node) {
+        return node.role() == Role.SOURCE && state.catalog().sources().contains(node.source());
+    }
+
+    /** A source may reach the catalog just after its nodes have begun to drain. */
+    private List<NodeSpec> neededAmong(List<NodeSpec> draining) {
+        List<String> sources = draining.stream()
+                .filter(this::isVoterInUse)
+                .map(NodeSpec::source)
+                .toList();
+        return draining.stream()
+                .filter(node -> node.source() != null && sources.contains(node.source()))
+                .toList();
     }
 
     /** Readers tell a built-in source from a followed one by its nodes. */
