@@ -42,6 +42,7 @@ spec:
           args:
             - apply
             - --dir=/var/lib/freshet/cluster
+            - --existing
             {{- include "freshet.wanted" $ | nindent 12 }}
             {{- if eq $job "shrink" }}
             - --only-shrink

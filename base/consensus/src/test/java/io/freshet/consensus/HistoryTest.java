@@ -10,12 +10,15 @@ import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.CallClient;
 import io.freshet.runtime.net.Outcome;
+import io.freshet.sim.SimClusters;
 import io.freshet.sim.SimDisk;
 import io.freshet.sim.SimNode;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +39,34 @@ class HistoryTest {
         leader = group.leader();
         first = group.followers().get(0);
         second = group.followers().get(1);
+    }
+
+    @Test
+    void aControllerThatNeedsFoundingBeginsOnEmptyFoldersOnlyOnAnOrder() {
+        SimulatedGroup fresh =
+                new SimulatedGroup(5, SimClusters.of(List.of(), 0, 0, 0).withSetting("history.self_founding", "off"));
+        List<SimNode> voters = fresh.sim.config().names(Role.CONTROLLER).stream()
+                .map(fresh.sim::node)
+                .toList();
+        var operator =
+                new CallClient<>(fresh.sim.tool("operator"), voters.getFirst().name(), GoOnWithout.PROTOCOL);
+        Supplier<Outcome<NodeStatus>> order =
+                () -> fresh.sim.await(done -> operator.call(GoOnWithout.ANY_DATA, ofSeconds(1), done));
+        fresh.sim.runFor(ofSeconds(20));
+        assertThat(voters)
+                .allMatch(voter ->
+                        voter.instance(ListNode.class).status().detail().contains("folders are empty"));
+
+        assertThat(order.get()).isInstanceOf(Outcome.Done.class);
+        fresh.commit(5);
+        fresh.settle();
+        assertThat(order.get()).isInstanceOf(Outcome.NotExecuted.class);
+
+        voters.getLast().kill();
+        voters.getLast().disk().wipe();
+        voters.forEach(SimNode::restart);
+        fresh.commit(5);
+        fresh.settle();
     }
 
     /** The same voter's folder in a cluster that has had more elections and commits. */

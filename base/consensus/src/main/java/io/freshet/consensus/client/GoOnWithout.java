@@ -14,4 +14,10 @@ public record GoOnWithout(String lost, boolean acceptLoss) {
     /** Send the order with a {@link io.freshet.runtime.net.CallClient}. The reply is the voter's status. */
     public static final Protocol<GoOnWithout, NodeStatus> PROTOCOL =
             Protocol.of("consensus-operator", 1, GoOnWithout.class, NodeStatus.class);
+
+    /**
+     * For the controller: go on without any data, and so found a cluster. It is refused unless all voters' folders are empty. Where each
+     * machine writes its own cluster file, nothing else tells a new cluster from one that has lost all its disks.
+     */
+    public static final GoOnWithout ANY_DATA = new GoOnWithout("", true);
 }

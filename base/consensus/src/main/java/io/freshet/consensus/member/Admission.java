@@ -39,6 +39,7 @@ final class Admission {
 
     private final List<GoOnWithout> orders = new ArrayList<>();
     private boolean identified;
+    private boolean mayFound;
     private long restartedEchoNanos;
     private @Nullable Long outvotedNanos;
 
@@ -52,6 +53,7 @@ final class Admission {
         this.rejoin = rejoin;
         this.kinship = new HistoryAgreement(roster::listedPeers, env.self().role() == Role.STORE);
         this.onIdentified = onIdentified;
+        this.mayFound = env.self().role() != Role.CONTROLLER || !env.config().needsFounding();
     }
 
     /** Notes what a message says of its sender, and returns whether the member may hear it. */
@@ -99,6 +101,9 @@ final class Admission {
 
     /** Acts on what has been heard. The folder's ballot must have been read. */
     void review() {
+        if (awaitsFounding()) {
+            return;
+        }
         HistoryAgreement.Verdict verdict = kinship.judge(folder.hello());
         if (!identified && verdict instanceof HistoryAgreement.Verdict.Outvoted && !hasTakenLeave()) {
             return;
@@ -119,6 +124,10 @@ final class Admission {
             folder.confirmConversion();
             onIdentified.run();
         }
+    }
+
+    private boolean awaitsFounding() {
+        return !mayFound && kinship.areAllEmpty(folder.hello());
     }
 
     /** A stranger that stopped before its own links were up would leave the others with no reason for its absence. */
@@ -147,7 +156,12 @@ final class Admission {
     /** Obeys an operator and answers with the status, or says why not. */
     void goOnWithout(GoOnWithout order, NodeStatus status, Calls.Responder<NodeStatus> responder) {
         String self = env.self().name();
-        if (!roster.listedPeers().contains(order.lost())) {
+        if (order.equals(GoOnWithout.ANY_DATA) && awaitsFounding()) {
+            LOG.info("Founding a new cluster, on an operator's order");
+            mayFound = true;
+            review();
+            responder.accept(status);
+        } else if (!roster.listedPeers().contains(order.lost())) {
             responder.refuse(order.lost() + " is not another voter of " + self + "'s group");
 
         } else if (risksLoss(order)) {
@@ -206,6 +220,9 @@ final class Admission {
     }
 
     String waitingFor() {
+        if (awaitsFounding()) {
+            return "all the controller's folders are empty. If this cluster is new, run freshet apply. If not, put its disks back, or restore a backup";
+        }
         if (roster.lacksNewcomers()) {
             return "waiting to hear of the voters that have joined its group since its cluster file was written";
         }

@@ -77,6 +77,13 @@ final class HistoryAgreement {
                 && (excused.containsAll(others) || (others.size() < all.size() && !isMajority(others.size())));
     }
 
+    /** Whether all members are known to have nothing, so that a verdict would found the group. */
+    boolean areAllEmpty(Hello own) {
+        return peers.get().stream().allMatch(peer -> heard.containsKey(peer) || excused.contains(peer))
+                && Stream.concat(Stream.of(own), heard.values().stream())
+                        .allMatch(hello -> hello.empty() && hello.origin().isBlank());
+    }
+
     /** The members that the agreement waits for. */
     List<String> awaited() {
         List<String> silent = peers.get().stream()

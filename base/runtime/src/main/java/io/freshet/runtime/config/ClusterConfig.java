@@ -292,6 +292,11 @@ public record ClusterConfig(
                 .withLayoutApplied();
     }
 
+    /** Whether a cluster with this file begins only on an operator's order. */
+    public boolean needsFounding() {
+        return get(ClusterSetting.HISTORY_SELF_FOUNDING) == ClusterSetting.Switch.OFF;
+    }
+
     /** This cluster, which has yet to start, with its layout's machines taken as applied. */
     public ClusterConfig withLayoutApplied() {
         return new ClusterConfig(

@@ -48,6 +48,9 @@ public final class ClusterSetting<T> {
     /** When the nodes were first placed, in seconds since 1970 by the clock of whoever did that, or 0 if it isn't known. */
     public static final ClusterSetting<Long> HISTORY_FOUNDED = count("history.founded", 0, 0, ANY);
 
+    /** Whether the controller's voters begin on empty folders without an order. It is off where machines write their own cluster files. */
+    public static final ClusterSetting<Switch> HISTORY_SELF_FOUNDING = choice("history.self_founding", Switch.ON);
+
     /**
      * By default it is off on loopback, whose traffic never leaves the machine, so that a local cluster needs no certificates.
      * It gains privacy, not speed: its cost to commits was lost in the noise (journal/consensus-library.md). Turn it on there

@@ -43,6 +43,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -119,6 +120,9 @@ public final class NewHistory {
     /** Loads a cluster that {@linkplain #awaiting awaits} it, and has its own settings and password. Its gateways join with the next apply. */
     public void fill(LocalCluster cluster, Consumer<String> progress) throws IOException {
         try (Steering steering = new Steering(cluster, progress)) {
+            if (ClusterFolder.awaitsGateways(cluster.config())) {
+                steering.found();
+            }
             require(
                     ClusterFolder.awaitsGateways(steering.refresh()),
                     "this cluster has taken clients, so it can't be restored into");
@@ -144,7 +148,9 @@ public final class NewHistory {
 
     private ClusterConfig configOf(List<NodeSpec> nodes) {
         ClusterConfig fresh = ClusterConfig.of(nodes);
-        return new ClusterConfig(fresh.version(), fresh.secret(), false, original.settings(), fresh.nodes())
+        Map<String, String> settings = new TreeMap<>(original.settings());
+        settings.remove(ClusterSetting.HISTORY_SELF_FOUNDING.name());
+        return new ClusterConfig(fresh.version(), fresh.secret(), false, settings, fresh.nodes())
                 .withSetting(ClusterSetting.HISTORY_BASE.name(), freshBase());
     }
 

@@ -10,6 +10,7 @@ import io.freshet.cli.machines.Steering;
 import io.freshet.runtime.config.Blueprint;
 import io.freshet.runtime.config.ClusterConfig;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,13 +37,29 @@ final class ApplyCommand extends ClusterCommand {
 
     @Option(
             names = "--new",
-            description = "The cluster has never run: place its nodes, keeping any that the file lists.")
+            description =
+                    "The cluster has never run: place its nodes, keeping any that the file lists. After init --identity, only found it.")
     private boolean isNew;
+
+    @Option(
+            names = "--existing",
+            description = "After init --identity, fail rather than found a cluster whose folders are all empty.")
+    private boolean exists;
 
     @Override
     void run() throws IOException {
         LocalCluster cluster = clusterOfThisRelease();
         ClusterConfig file = cluster.config();
+        require(!isNew || !exists, "--new and --existing exclude each other");
+        if (!exists && !onlyShrinks && file.needsFounding()) {
+            try (Steering steering = new Steering(cluster, out()::println)) {
+                steering.found();
+            }
+            if (isNew) {
+                return;
+            }
+            cluster = cluster();
+        }
         Blueprint written = file.layout();
         require(
                 !isNew || !ClusterFolder.awaitsGateways(file),
@@ -57,11 +74,11 @@ final class ApplyCommand extends ClusterCommand {
             ClusterConfig refreshed = cluster().config();
             Blueprint wished = wish(Objects.requireNonNullElseGet(refreshed.layout(), () -> Placer.layoutOf(now)));
             Blueprint layout = onlyShrinks ? Placer.within(wished, now) : wished;
-            Placer.change(layout, now, size.replicas());
+            List<String> leaving = steering.begin(layout, size.replicas());
             if (written != null) {
-                refreshed.withLayout(layout).save(cluster.folder().configFile());
+                cluster().config().withLayout(layout).save(cluster.folder().configFile());
             }
-            steering.apply(layout, size.replicas());
+            steering.finish(leaving, onlyShrinks);
         }
         out().printf("The cluster has %d nodes.%n", cluster().config().nodes().size());
     }

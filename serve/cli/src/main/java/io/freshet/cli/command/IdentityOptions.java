@@ -25,6 +25,7 @@ final class IdentityOptions {
             paramLabel = "FOLDER",
             description = {
                 "Take the files secret and password from there, so that each machine can write the cluster file for itself.",
+                "The cluster then begins only with freshet apply.",
                 "With a file history too, which has the microseconds since 1970, the cluster waits for a restore.",
                 "A file that the machine has already stays, and gets the settings."
             })
@@ -47,7 +48,8 @@ final class IdentityOptions {
         // The cluster may be running, halfway through an upgrade. A file of a later version would raise it.
         ClusterConfig config = new ClusterConfig(
                         ClusterConfig.VERSION, secret, false, Map.of(ClusterSetting.PASSWORD.name(), password), nodes)
-                .atVersion(Versions.OF_THIS_BUILD.oldest());
+                .atVersion(Versions.OF_THIS_BUILD.oldest())
+                .withSetting(ClusterSetting.HISTORY_SELF_FOUNDING.name(), "off");
         Path history = folder.resolve("history");
         return Files.exists(history)
                 ? NewHistory.awaiting(config, Files.readString(history).strip())

@@ -61,13 +61,21 @@ public final class Steering implements AutoCloseable {
         return admin.config();
     }
 
-    /** The new nodes catch up before any old one starts to drain. */
-    public void apply(Blueprint layout) throws IOException {
-        apply(layout, Placer.Replicas.EVEN);
+    /** Founds the cluster if its file waits for that and all its folders are empty. It then has this build's newest version. */
+    public void found() throws IOException {
+        if (admin.config().needsFounding() && Founder.found(admin)) {
+            progress.accept("Founding a new cluster");
+            commit(Membership.Change.raisingTo(Versions.OF_THIS_BUILD.newest()));
+        }
     }
 
-    /** The same, with a choice for the sources that have fewer replicas than the others. */
-    public void apply(Blueprint layout, Placer.Replicas replicas) throws IOException {
+    /** The new nodes catch up before any old one starts to drain. */
+    public void apply(Blueprint layout) throws IOException {
+        finish(begin(layout, Placer.Replicas.EVEN), false);
+    }
+
+    /** Has the controller take the layout's new nodes, and gives the nodes that are to drain. Some sources may have fewer replicas than others. */
+    public List<String> begin(Blueprint layout, Placer.Replicas replicas) throws IOException {
         ClusterConfig now = refresh();
         require(
                 !ClusterFolder.awaitsGateways(now) || Files.exists(folder.loadedMark()),
@@ -81,9 +89,13 @@ public final class Steering implements AutoCloseable {
                 now.layout() != null
                         ? Membership.Change.applying(layout.machines(), change.join())
                         : Membership.Change.joining(change.join()));
+        return change.drain();
+    }
+
+    /** Ends what {@link #begin} began. If it {@code onlyShrinks} and has nothing to drain, it waits for no node, since one may be beyond starting. */
+    public void finish(List<String> leaving, boolean onlyShrinks) throws IOException {
         List<String> joined = admin.config().nodes().stream()
-                .filter(node ->
-                        node.joined() > 0 && !node.draining() && !change.drain().contains(node.name()))
+                .filter(node -> node.joined() > 0 && !node.draining() && !leaving.contains(node.name()))
                 .map(NodeSpec::name)
                 .toList();
         startIfOurs(joined);
@@ -91,8 +103,10 @@ public final class Steering implements AutoCloseable {
             folder.saveUrl(admin.config());
             Durably.delete(folder.loadedMark());
         }
-        awaitReady(joined, Map.of());
-        drain(change.drain());
+        if (!onlyShrinks || !leaving.isEmpty()) {
+            awaitReady(joined, Map.of());
+        }
+        drain(leaving);
     }
 
     /** Returns when a new built-in source's nodes have joined, and answer. They can't be ready before the catalog has the source. */
