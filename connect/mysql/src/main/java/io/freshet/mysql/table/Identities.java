@@ -69,7 +69,8 @@ public record Identities(Catalog catalog, SourceDef source, Predicate<String> va
         // oid. But among the first tables of another database it suspects all, which suits one that may have been
         // renamed.
         String database = source.servers().getFirst().database() + (lapses(name) ? "/" + upstream.relation() : "");
-        Upstream.Original original = new Upstream.Original(database, of(source.id(), name), 0, List.of(), 0, 0, null);
+        Upstream.Original original =
+                new Upstream.Original(database, of(source.id(), name), 0, List.of(), 0, 0, null, null);
         return table.with(table.table().with(upstream.describing(name, null, original)));
     }
 
