@@ -1,6 +1,8 @@
 package io.freshet.connect.api;
 
 import io.freshet.catalog.Catalog;
+import io.freshet.plan.TableDef;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * One try at following one server: capture's commands. They are given on the loop and never block. Any of them may be answered
@@ -38,6 +40,14 @@ public interface Connection {
      */
     default boolean outlastWriters(long request, Part part) {
         return false;
+    }
+
+    /**
+     * Completes once the batches that capture has taken hold every change to a table that is older than one which it has now. Until
+     * then, a row that expired could come back as it was before. An upstream with one order is never behind in this way.
+     */
+    default CompletableFuture<?> whenCaughtUp(TableDef table) {
+        return CompletableFuture.completedFuture(true);
     }
 
     /** Reads a chunk, beside the stream and other chunks. The last answer is {@link Observation.Read} or {@link Observation.Refused}. */

@@ -15,12 +15,16 @@ import io.freshet.connect.api.Standing;
 import io.freshet.core.Check;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.kafka.access.SourceAccess;
+import io.freshet.plan.TableDef;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -39,7 +43,11 @@ final class Feed implements Connection {
         void run(Brokers brokers) throws Stall, InterruptedException;
     }
 
+    /** A wait for a table to have read all partitions up to these ends, open transactions included. */
+    private record CatchUp(TableStream stream, long[] ends, CompletableFuture<Boolean> done) {}
+
     private final KafkaLink link;
+    private final List<CatchUp> catchUps = new ArrayList<>();
     private final Consumer<Observation> observer;
     private final BlockingQueue<Task> tasks = new LinkedBlockingQueue<>();
     private final Semaphore changed = new Semaphore(0);
@@ -90,6 +98,23 @@ final class Feed implements Connection {
     public void expedite(long position) {
         expedited.accumulateAndGet(position, Math::max);
         changed.release();
+    }
+
+    @Override
+    public CompletableFuture<?> whenCaughtUp(TableDef table) {
+        Streams all = streams;
+        TableStream stream = all == null ? null : all.find(table.id()).orElse(null);
+        if (stream == null || !stream.mayHaveKeyInTwoPartitions()) {
+            return Connection.super.whenCaughtUp(table);
+        }
+        CompletableFuture<Boolean> done = new CompletableFuture<>();
+        tasks.add(brokers -> {
+            Map<String, Integer> size =
+                    brokers.sizes(List.of(stream.topic.id())).await();
+            long[] ends = brokers.replicatedEnds(size).await().get(stream.topic.name());
+            catchUps.add(new CatchUp(stream, Check.notNull(ends, "the ends"), done));
+        });
+        return done;
     }
 
     @Override
@@ -202,6 +227,10 @@ final class Feed implements Connection {
         if (all.areBehind(origin)) {
             return takeUp(brokers, all, origin);
         }
+        // Capture has taken all the earlier batches.
+        catchUps.removeIf(
+                each -> (each.stream.lagBehind(each.ends) == 0 || !all.all().contains(each.stream))
+                        && each.done.complete(true));
         Batches made = Check.notNull(batches, "the batches");
         long deadline = System.nanoTime() + BATCH_NANOS;
         while (!made.isReady() && expedited.get() <= numbering.head() && deadline - System.nanoTime() > 0) {

@@ -50,6 +50,13 @@ final class Streams implements AutoCloseable {
         return streams;
     }
 
+    /** Likewise. */
+    Optional<TableStream> find(long tableId) {
+        return streams.stream()
+                .filter(stream -> stream.spec.table().id() == tableId)
+                .findFirst();
+    }
+
     List<Brokers.Topic> topics() {
         return streams.stream().map(stream -> stream.topic).toList();
     }
@@ -71,7 +78,7 @@ final class Streams implements AutoCloseable {
         long left = 0;
         long lag = 0;
         for (TableStream stream : streams) {
-            long behind = stream.lagBehind(latest);
+            long behind = stream.lagBehind(latest.endsOf(stream.topic.name()));
             lag += behind;
             if (!stream.isWhole()) {
                 ids.addAll(List.of(stream.spec.table().id(), stream.errorsId));
@@ -137,7 +144,7 @@ final class Streams implements AutoCloseable {
             }
         }
         for (TableDef table : tables.readers()) {
-            if (streams.stream().noneMatch(stream -> stream.spec.table().id() == table.id())) {
+            if (find(table.id()).isEmpty()) {
                 tables = open(table, tables, notes);
             }
         }

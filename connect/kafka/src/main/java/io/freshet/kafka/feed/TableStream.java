@@ -33,7 +33,7 @@ final class TableStream implements AutoCloseable {
     private final Holes holes;
     private final Tallies tallies;
     private final boolean beganEmpty;
-    private Place place;
+    private volatile Place place;
 
     /** Null once the other tables wait for it. Until then, what it is to reach first, or {@link Cut#NONE} before the first reading. */
     private @Nullable Cut target;
@@ -83,12 +83,17 @@ final class TableStream implements AutoCloseable {
     }
 
     /** About how many records it lacks. */
-    long lagBehind(Cut cut) {
-        long[] ends = cut.endsOf(topic.name());
+    long lagBehind(long[] ends) {
         return IntStream.range(0, ends.length)
                 .mapToLong(partition ->
                         Math.max(0, ends[partition] - place.of(partition).next()))
                 .sum();
+    }
+
+    /** Any thread may ask. */
+    boolean mayHaveKeyInTwoPartitions() {
+        return spec.isKeyed()
+                && Math.max(topic.ends().size(), place.partitions().size()) > 1;
     }
 
     boolean isAt(Cut cut) {

@@ -396,6 +396,32 @@ class KafkaSourceTest {
     }
 
     @Test
+    void aKeyExpiresOnlyOnceItsOlderRecordsHaveBeenRead() throws Exception {
+        trial.createTopic("closed", 2);
+        trial.createSource("closing", "");
+        String expiry = "at date) WITH (topic = 'closed', expire_by = at, expire_after = '1 day')";
+        trial.sql(
+                "CREATE TABLE closing.states (id int PRIMARY KEY, " + expiry, "CREATE TABLE closing.events (" + expiry);
+        try (KafkaProducer<byte[], byte[]> slow =
+                trial.producer(Map.of("transactional.id", "closer", "transaction.timeout.ms", 600_000))) {
+            slow.initTransactions();
+            slow.beginTransaction();
+            slow.send(new ProducerRecord<>("closed", 0, 10L, bytes("1"), bytes("{}")))
+                    .get();
+            // Each round gives the upsert table's row a turn to go too.
+            for (long time = 20; time < 23; time++) {
+                trial.send(new ProducerRecord<>(
+                        "closed", 1, time, bytes(time == 20 ? "1" : "2"), bytes("{'at': '2001-01-01'}")));
+                eventually(() -> assertThat(trial.sql("TABLE closing.events")).isEmpty());
+            }
+            slow.commitTransaction();
+        }
+        trial.sql("SELECT freshet.wait_for('closing', 'closed:0:0')");
+        eventually(() -> assertThat(trial.sql("TABLE closing.states")).isEmpty());
+        trial.sql("DROP SOURCE closing CASCADE");
+    }
+
+    @Test
     void theChangesOfAnAppendTableAreThoseOfItsRows() throws Exception {
         trial.createTopic("logged", 1);
         trial.createSource("logging", "");

@@ -6,13 +6,19 @@ import io.freshet.catalog.ExpiryRule;
 import io.freshet.connect.api.Connection;
 import io.freshet.plan.TableDef;
 import io.freshet.source.expiry.Expirer;
+import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Puts what the {@link Expirer} finds into the stream, one step at a time. Only the connector gives positions, so a step joins the next that it
- * gives. No fence stops a rule here, so the controller's quorum confirms it after the rows have been found.
+ * Puts what the {@link Expirer} finds into the stream, one step at a time. The connector gives the positions, so a step joins the next that it
+ * gives. No fence stops a rule here, so the controller's quorum confirms it after the rows have been found. A step whose table is
+ * {@linkplain Connection#whenCaughtUp behind} stands aside until it has caught up.
  */
 final class Expiring {
     private static final int ROWS = 16_384;
@@ -20,7 +26,13 @@ final class Expiring {
     private final Try attempt;
     private final Connection connection;
     private final LongPredicate isPresent;
+    private final Set<Long> behind = new HashSet<>();
+    private final Queue<Expirer.Step> caughtUp = new ArrayDeque<>();
     private Expirer.@Nullable Step confirmed;
+
+    /** Null while there is a stream. */
+    private @Nullable Runnable afterLastStep;
+
     private boolean isBusy;
 
     /** @param isPresent whether an id is that of a table's present copy */
@@ -33,29 +45,35 @@ final class Expiring {
     /** Looks for the next step, unless one is under way. */
     void advance() {
         Expirer expirer = attempt.log.expirer();
-        if (isBusy || !expirer.hasMore()) {
+        if (isBusy) {
             return;
         }
-        isBusy = true;
-        Expirer.Step step = expirer.next(ROWS, rule -> rule.written().allMatch(this::isInLog));
-        if (step == null) {
-            attempt.after(expirer.rest(), this::goOn);
-            return;
+        if (!caughtUp.isEmpty()) {
+            behind.remove(caughtUp.element().rule().table().id());
+            confirm(caughtUp.remove());
+        } else if (expirer.hasMore()) {
+            find(expirer);
+        } else if (afterLastStep != null) {
+            afterLastStep.run();
         }
-        Optional<ExpiryRule> rule = Optional.of(step.rule());
-        attempt.await(
-                attempt.catalog
-                        .confirm()
-                        .handle((catalog, failure) -> failure == null
-                                && ExpiryRule.of(step.rule().table().relation(), catalog)
-                                        .equals(rule)),
-                holds -> {
-                    isBusy = holds;
-                    if (holds) {
-                        confirmed = step;
-                        connection.expedite(attempt.head() + 1);
-                    }
-                });
+    }
+
+    /** Deletes take room on a disk before they free any. */
+    boolean mayMakeRoom() {
+        return attempt.log.expirer().hasMore()
+                && attempt.log.hasDiskRoom()
+                && attempt.log.standing().invalid() == null
+                && !attempt.isInTransaction();
+    }
+
+    /** For a source that has no room for more rows: gives up the stream, makes the steps that are due, and then goes on with a task. */
+    void finishAlone(Runnable next) {
+        afterLastStep = next;
+        connection.close();
+        if (confirmed != null) {
+            askForPosition();
+        }
+        advance();
     }
 
     /** Appends transactions, with the waiting step at their last position if that is new. */
@@ -71,6 +89,59 @@ final class Expiring {
             step.onMade().run();
             goOn();
         });
+    }
+
+    private void find(Expirer expirer) {
+        Expirer.Step step = expirer.next(
+                ROWS,
+                rule -> !behind.contains(rule.table().id()) && rule.written().allMatch(this::isInLog));
+        if (step != null) {
+            CompletableFuture<?> level = connection.whenCaughtUp(step.rule().table());
+            if (level.isDone()) {
+                confirm(step);
+                return;
+            }
+            behind.add(step.rule().table().id());
+            attempt.await(level, _ -> {
+                caughtUp.add(step);
+                advance();
+            });
+        }
+        isBusy = true;
+        attempt.after(expirer.rest(), this::goOn);
+    }
+
+    private void confirm(Expirer.Step step) {
+        isBusy = true;
+        Optional<ExpiryRule> rule = Optional.of(step.rule());
+        attempt.await(
+                attempt.catalog
+                        .confirm()
+                        .handle((catalog, failure) -> failure == null
+                                && ExpiryRule.of(step.rule().table().relation(), catalog)
+                                        .equals(rule)),
+                holds -> {
+                    if (holds) {
+                        confirmed = step;
+                        askForPosition();
+                    } else {
+                        goOn();
+                    }
+                });
+    }
+
+    private void askForPosition() {
+        if (afterLastStep == null) {
+            connection.expedite(attempt.head() + 1);
+            return;
+        }
+        attempt.whenApplied(() -> append(new Command.Commits(
+                new long[0],
+                new int[0],
+                new int[0],
+                new byte[0],
+                attempt.head() + 2,
+                attempt.log.standing().cursor())));
     }
 
     private void goOn() {

@@ -55,7 +55,12 @@ final class Pump {
             if (attempt.owner.shortage() != null) {
                 keeper.freeUnused(Duration.ZERO);
             }
-            if (!attempt.endIfFull() && !attempt.endIfInvalid()) {
+            String shortage = attempt.owner.shortage();
+            if (shortage != null && expiring.mayMakeRoom()) {
+                Stall full = Stall.stopped(shortage);
+                attempt.owner.show(Progress.stalled(full));
+                expiring.finishAlone(() -> attempt.end(full));
+            } else if (!attempt.endIfFull() && !attempt.endIfInvalid()) {
                 take(batch, batch.changes().iterator());
             }
         };

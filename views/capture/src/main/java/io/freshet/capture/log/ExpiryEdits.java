@@ -1,6 +1,7 @@
 package io.freshet.capture.log;
 
 import io.freshet.core.Check;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.storage.Slice;
@@ -10,11 +11,15 @@ import io.freshet.source.state.Database;
 
 /**
  * An {@link Expirer.Step} as one edit among a transaction's. The leader has worked it out from rows that edits on their way may yet change, so it
- * has a hash of each in the old row's place, and is made whole or not at all.
+ * has a hash of each in the old row's place, and is made whole or not at all. A step that only deletes keyed rows leaves out just those
+ * that have changed, since one busy key would otherwise hold up all.
  */
 public final class ExpiryEdits {
     /** No key is two NULLs, and a stamp is longer. */
     private static final Slice MARK = Slice.of(new byte[2]);
+
+    /** In the old row's place, from cluster version 8: each change stands by itself. */
+    private static final Slice SEPARATE = Slice.of(new byte[1]);
 
     private ExpiryEdits() {}
 
@@ -29,12 +34,15 @@ public final class ExpiryEdits {
                         oldRow == null ? null : Slice.of(hash.clear().addWord(oldRow.hash())),
                         newRow));
         RowBuilder edit = new RowBuilder();
-        Changes.append(edit, step.rule().table().id(), MARK, MARK, Slice.of(guarded));
+        boolean areSeparate = ClusterVersion.spoken() >= 8
+                && step.rule().rollups().isEmpty()
+                && !step.rule().table().primaryKey().isEmpty();
+        Changes.append(edit, step.rule().table().id(), MARK, areSeparate ? SEPARATE : MARK, Slice.of(guarded));
         return edit.toBytes();
     }
 
     static boolean isOne(Changes edit) {
-        return MARK.equals(edit.key()) && MARK.equals(edit.oldRow());
+        return MARK.equals(edit.key()) && (MARK.equals(edit.oldRow()) || SEPARATE.equals(edit.oldRow()));
     }
 
     /** Makes it, unless a table is gone or a row is no longer as it was. */
@@ -49,11 +57,12 @@ public final class ExpiryEdits {
             Slice stored = rows.get(each.tableId(), each.key());
             Slice hash = each.oldRow();
             if (hash == null
-                    ? stored != null
-                    : stored == null || stored.hash() != RowFormat.word(hash.data(), hash.offset())) {
+                    ? stored == null
+                    : stored != null && stored.hash() == RowFormat.word(hash.data(), hash.offset())) {
+                Changes.append(changes, each.tableId(), each.key(), stored, each.newRow());
+            } else if (!SEPARATE.equals(edit.oldRow())) {
                 return;
             }
-            Changes.append(changes, each.tableId(), each.key(), stored, each.newRow());
         }
         Changes.of(changes.toBytes()).forEach(rows::write);
     }
