@@ -3,6 +3,7 @@ package io.freshet.source;
 import static io.freshet.source.SimulatedSource.VOTERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.core.KeyRange;
 import io.freshet.storage.SpillingMap;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,7 +44,16 @@ class TablesInFilesTest {
         source.commit("DELETE FROM s.accounts WHERE id > 9000");
         source.sim.runFor(Duration.ofSeconds(1));
 
-        assertThat(replicas).allMatch(replica -> source.sim.node(replica).isRunning());
+        assertThat(replicas)
+                .allMatch(replica -> source.sim.node(replica).disk().mapsRefused() > 0)
+                .allMatch(replica -> source.sim.node(replica).isRunning());
+
+        Selection ids = new Selection(
+                List.of(new Selection.TableColumns(source.sql.table("accounts").id(), new int[] {0})), KeyRange.ALL);
+        Collected rows = new Collected();
+        source.reader.open(ids).snapshot(source.head(), rows);
+        source.sim.runUntil(rows::hasEnded);
+        assertThat(rows.rows).hasSize(9000);
     }
 
     private boolean holdsMuch(String voter) {

@@ -11,6 +11,7 @@ import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.value.ValueType;
 import io.freshet.plan.ColumnDef;
+import io.freshet.plan.ColumnUse;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Upstream;
 import java.util.ArrayList;
@@ -177,6 +178,10 @@ public sealed interface Property extends CatalogEntry {
 
         public static Stream<Rollup> from(long relation, Catalog catalog) {
             return catalog.properties(Rollup.class).filter(rollup -> rollup.from == relation);
+        }
+
+        public boolean usesWholeRows() {
+            return Stream.concat(Stream.of(where), values.stream()).anyMatch(ColumnUse::usesWholeRows);
         }
 
         public boolean reads(int column) {

@@ -6,11 +6,9 @@ import io.freshet.expr.function.AggregateParts;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -130,15 +128,20 @@ public final class ColumnUse {
 
     /** Whether a plan may use a row as a whole, which then has whatever columns its table or view has. */
     public static boolean usesWholeRows(Plan plan) {
-        Set<String> called = new HashSet<>();
+        boolean[] found = {false};
         plan.mapExpressions(expr -> {
-            Exprs.forEach(expr, part -> {
-                if (part instanceof Expr.Call call) {
-                    called.add(call.name());
-                }
-            });
+            found[0] |= usesWholeRows(expr);
             return expr;
         });
-        return called.contains(AggregateParts.JSON_ROW) || called.contains(AggregateParts.ROW_BYTES);
+        return found[0];
+    }
+
+    /** The same for one expression. */
+    public static boolean usesWholeRows(Expr expr) {
+        return Exprs.anyMatch(
+                expr,
+                part -> part instanceof Expr.Call call
+                        && (call.name().equals(AggregateParts.JSON_ROW)
+                                || call.name().equals(AggregateParts.ROW_BYTES)));
     }
 }

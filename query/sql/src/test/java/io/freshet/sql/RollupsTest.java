@@ -55,6 +55,18 @@ class RollupsTest {
     }
 
     @Test
+    void aTableGainsNoColumnWhileARollupUsesItsWholeRows() {
+        Catalog made = run(
+                PINGS
+                        + "CREATE TABLE s.past ON EXPIRY AS SELECT truck, max(length(to_jsonb(p)::text)) FROM s.pings p GROUP BY 1");
+
+        assertThatThrownBy(() -> run(made, "ALTER TABLE s.pings ADD km int")).hasMessageContaining("s.past");
+        assertThat(tableOf("pings", run(made, "ALTER TABLE s.pings ALTER depot SET DEFAULT 1"))
+                        .columns())
+                .hasSize(5);
+    }
+
+    @Test
     void anEarlierRollupWhoseTextStillHoldsIsExported() {
         Catalog original = run(PINGS
                 + "CREATE TABLE s.past ON EXPIRY AS SELECT at::date, sum(depot) FROM s.pings WHERE truck > 1 GROUP BY 1"

@@ -25,6 +25,7 @@ public final class SimDisk implements Disk {
     private long capacity = 1L << 40;
     private boolean isScratchFull;
     private boolean refusesMaps;
+    private int mapsRefused;
     private long syncNanos;
     private long syncedNanos;
 
@@ -97,6 +98,10 @@ public final class SimDisk implements Disk {
         refusesMaps = true;
     }
 
+    public int mapsRefused() {
+        return mapsRefused;
+    }
+
     /** The size of all files together. */
     public long usedBytes() {
         return files.values().stream().mapToLong(SimFile::size).sum();
@@ -144,6 +149,7 @@ public final class SimDisk implements Disk {
     @Override
     public DiskMap newMap() {
         if (refusesMaps) {
+            mapsRefused++;
             throw new DiskException("cannot create a map: No space left on device", null);
         }
         return new SimMap();

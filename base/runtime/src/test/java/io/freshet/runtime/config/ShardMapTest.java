@@ -33,6 +33,16 @@ class ShardMapTest {
                 .isEqualTo(4);
     }
 
+    @Test
+    void aClusterThatBeganAtVersion6PlacesViewsAsThatReleaseDidForGood() {
+        ShardMap now = config.shardMap();
+        ShardMap earlier =
+                new ShardMap(now.version(), now.phase(), now.from(), now.to(), now.sinceMoment(), now.parts(), null);
+        assertThat(shardsUsed(earlier, 10)).isEqualTo(2);
+        assertThat(shardsUsed(earlier.copyingTo(earlier.to(), 0).handingOver().settled(), 10))
+                .isEqualTo(2);
+    }
+
     private static long shardsUsed(ShardMap map, int sources) {
         return IntStream.range(0, 1000)
                 .map(view -> map.home(new ShardMap.Key("v" + view, SOURCES.subList(0, sources))))

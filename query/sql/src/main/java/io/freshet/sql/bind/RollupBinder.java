@@ -56,19 +56,22 @@ final class RollupBinder {
         this.definitions = new DefinitionBinder(context);
     }
 
-    /** Refuses what would change a rollup's columns, or take one that a rollup reads. */
+    /** Refuses what would change a rollup's columns, or what it reads. */
     static void checkAlteration(TableDef before, TableDef after, Catalog catalog) {
         if (!after.equals(before)
                 && Property.Rollup.of(before.relation(), catalog).isPresent()) {
             throw SqlException.unsupported("altering the columns of a rollup");
         }
         Property.Rollup.from(before.relation(), catalog)
-                .filter(rollup -> after.dropped().stream().anyMatch(rollup::reads))
+                .filter(rollup -> after.dropped().stream().anyMatch(rollup::reads)
+                        || (rollup.usesWholeRows()
+                                && after.columns().size() > before.columns().size()))
                 .findFirst()
                 .ifPresent(rollup -> {
                     throw new SqlError(
                                     SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-                                    "cannot drop a column of table " + before.qualifiedName() + " because "
+                                    (rollup.usesWholeRows() ? "cannot add or drop" : "cannot drop")
+                                            + " a column of table " + before.qualifiedName() + " because "
                                             + catalog.object(rollup.object()).orElseThrow() + " keeps totals of it",
                                     "Drop that table first.")
                             .toException();

@@ -10,6 +10,7 @@ import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
+import io.freshet.gateway.query.Stored;
 import io.freshet.gateway.settings.Setting;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.gateway.statement.Planned;
@@ -83,7 +84,7 @@ final class Subscribing {
         Environment environment = new Environment(catalog, SystemCatalog.OBJECTS, () -> 0)
                 .as(user.roleIn(catalog))
                 .inZone(zone);
-        Planned planned = Planned.of(catalog, zone, zone, Sql.bind(subscribe, environment, List.of()), _ -> true)
+        Planned planned = Planned.of(catalog, zone, zone, Sql.bind(subscribe, environment, List.of()), Stored.ALL)
                 .allowedFor(user);
         // Before any is made, since a call may sleep or lock.
         planned.prepared().sessionCalls().forEach(Viewpoint::requireSteady);

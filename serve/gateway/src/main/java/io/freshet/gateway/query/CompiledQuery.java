@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -69,18 +68,18 @@ public final class CompiledQuery {
     private volatile @Nullable List<TableDef> behindViews;
     private final List<ViewDef> views;
     private final Catalog catalog;
-    private final Predicate<ViewDef> stored;
+    private final Stored stored;
     private final BitSet testedHere;
     private final Map<Leaf, Plan> placeholders = new HashMap<>();
 
     private record Leaf(Plan scan, Expr filter, BitSet read, Wanted wanted) {}
 
     /** Compiles a query. A view that is not {@code stored} is computed from its definition. */
-    public CompiledQuery(Bound.Select select, Catalog catalog, Predicate<ViewDef> stored) {
+    public CompiledQuery(Bound.Select select, Catalog catalog, Stored stored) {
         this(select, catalog, stored, new BitSet());
     }
 
-    private CompiledQuery(Bound.Select select, Catalog catalog, Predicate<ViewDef> stored, BitSet testedHere) {
+    private CompiledQuery(Bound.Select select, Catalog catalog, Stored stored, BitSet testedHere) {
         this.testedHere = testedHere;
         this.select = select;
         this.catalog = catalog;
@@ -124,7 +123,7 @@ public final class CompiledQuery {
     }
 
     /** Compiles the query for whose rows a write is run. */
-    public static CompiledQuery feeding(Write write, Bound.Select select, Catalog catalog, Predicate<ViewDef> stored) {
+    public static CompiledQuery feeding(Write write, Bound.Select select, Catalog catalog, Stored stored) {
         CompiledQuery query = new CompiledQuery(select, catalog, stored);
         query.lookup = Lookup.of(write, new Origins(catalog, query.views, List.of()).has(write.table()));
         return query;
@@ -137,8 +136,8 @@ public final class CompiledQuery {
     }
 
     /** A plan outlives the transaction that it was compiled in, so that is not asked again. */
-    private Predicate<ViewDef> isStored() {
-        return views::contains;
+    private Stored isStored() {
+        return new Stored(views::contains, stored.committed());
     }
 
     public Bound.Select select() {
@@ -172,8 +171,14 @@ public final class CompiledQuery {
     /** Replaces the leaves, and the filters directly on them. Of the node's columns, only {@code read} are used, and of its rows the {@code wanted}. */
     private Plan extract(Plan node, BitSet read, Wanted wanted) {
         return switch (node) {
+            case Plan.TableScan scan
+            when stored.inPlaceOf(scan).isPresent() ->
+                extract(stored.inPlaceOf(scan).orElseThrow(), read, wanted);
+            case Plan.Filter(Plan.TableScan scan, Expr predicate)
+            when stored.inPlaceOf(scan).isPresent() ->
+                extract(Pushdown.apply(new Plan.Filter(stored.inPlaceOf(scan).orElseThrow(), predicate)), read, wanted);
             case Plan.ViewScan scan
-            when !stored.test(view(scan)) -> extract(view(scan).plan(), read, wanted);
+            when !stored.views().test(view(scan)) -> extract(view(scan).plan(), read, wanted);
             case Plan.Filter(Plan input, Expr predicate) when isLeaf(input) -> filtered(input, predicate, read, wanted);
             case Plan leaf when isLeaf(leaf) -> placeholder(leaf, Exprs.TRUE, read, wanted);
             case Plan.TopK top when top.isFence() -> top.mapInputs(input -> extract(input, read, wanted));
@@ -232,7 +237,7 @@ public final class CompiledQuery {
 
     private boolean isLeaf(Plan node) {
         return node instanceof Plan.ViewScan scan
-                ? stored.test(view(scan))
+                ? stored.views().test(view(scan))
                 : node instanceof Plan.TableScan || node instanceof Plan.SystemScan || node instanceof Plan.Values;
     }
 

@@ -187,7 +187,7 @@ public final class FailingRows {
         Bound.Select select = new Bound.Select(
                 List.of(ColumnDef.of("origin", SqlType.TEXT)), plan, List.of(SortKey.ascending(0)), none, none);
         Bindings now = new Bindings(List.of(), cluster.env().wallMicros());
-        return job.offload(() -> new CompiledQuery(select, cluster.catalog(), _ -> true))
+        return job.offload(() -> new CompiledQuery(select, cluster.catalog(), Stored.ALL))
                 .thenCompose(query -> QueryRunner.run(cluster, job, scope, SystemRows.NONE, query, List.of(), now))
                 .thenCompose(answer -> {
                     List<String> rows = new ArrayList<>();

@@ -1,18 +1,17 @@
 package io.freshet.gateway.statement;
 
 import io.freshet.catalog.Catalog;
-import io.freshet.catalog.ViewDef;
 import io.freshet.catalog.access.Need;
 import io.freshet.core.Check;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.query.CompiledQuery;
+import io.freshet.gateway.query.Stored;
 import io.freshet.plan.ColumnDef;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Prepared;
 import io.freshet.sql.bound.SessionCall;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,11 +30,7 @@ public record Planned(
         List<Need> needs) {
 
     public static Planned of(
-            Catalog catalog,
-            @Nullable String zone,
-            @Nullable String literalZone,
-            Prepared prepared,
-            Predicate<ViewDef> stored) {
+            Catalog catalog, @Nullable String zone, @Nullable String literalZone, Prepared prepared, Stored stored) {
         Bound.Select select = select(prepared.statement());
         BitSet onDemand = new BitSet(0);
         for (int call = 0; call < prepared.sessionCalls().size(); call++) {

@@ -1,6 +1,7 @@
 package io.freshet.gateway.statement;
 
 import io.freshet.catalog.Catalog;
+import io.freshet.gateway.query.Stored;
 import io.freshet.sql.Sql;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Environment;
@@ -33,7 +34,7 @@ public final class PlannerRehearsal {
             Catalog catalog = Catalog.empty(List.of("s"));
             for (var parsed : Sql.parse(SCRIPT)) {
                 Environment environment = new Environment(catalog, system, ids::incrementAndGet);
-                Planned planned = Planned.of(catalog, null, null, Sql.bind(parsed, environment, List.of()), _ -> true);
+                Planned planned = Planned.of(catalog, null, null, Sql.bind(parsed, environment, List.of()), Stored.ALL);
                 if (planned.prepared().statement() instanceof Bound.Define define) {
                     catalog = catalog.apply(define.changes());
                 }

@@ -9,6 +9,7 @@ import io.freshet.expr.SqlType;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Meters;
+import io.freshet.gateway.query.Stored;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.gateway.transaction.Transaction;
 import io.freshet.sql.Sql;
@@ -205,6 +206,7 @@ public final class Statements {
                 transaction.user().searchPath(catalog, transaction.settings()),
                 zone,
                 literalZone);
+        Stored stored = new Stored(transaction::isStored, transaction.catalogUnderDefinitions());
         Supplier<Planned> planning = () -> {
             Planned planned = Planned.of(
                     catalog,
@@ -213,7 +215,7 @@ public final class Statements {
                     statement.key.assigned.isEmpty()
                             ? Sql.bind(statement.parsed, environment, statement.key.declared)
                             : Sql.bindArguments(statement.parsed, environment, statement.key.assigned),
-                    transaction::isStored);
+                    stored);
             // A short text can hold big constants, which the cache doesn't weigh.
             job.memory().add(Allowance.spent());
             statement.setPlanned(planned, !statement.isDefinition() && Allowance.spent() == 0);

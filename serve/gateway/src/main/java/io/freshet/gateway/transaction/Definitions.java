@@ -71,6 +71,10 @@ public final class Definitions {
         return visible;
     }
 
+    Catalog base() {
+        return base;
+    }
+
     Catalog lastCatalog() {
         return visible;
     }

@@ -235,6 +235,11 @@ public final class Transaction implements ReadScope {
         return listed;
     }
 
+    /** The catalog that its own DDL was last laid over, or null if it has none. */
+    public @Nullable Catalog catalogUnderDefinitions() {
+        return definitions == null ? null : definitions.base();
+    }
+
     /** False for a view that this transaction has created or replaced, which no store has yet. */
     public boolean isStored(ViewDef view) {
         return definitions == null || definitions.isCommitted(view);

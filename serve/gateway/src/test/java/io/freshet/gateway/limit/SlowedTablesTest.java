@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.catalog.Catalog;
 import io.freshet.catalog.CatalogChange;
 import io.freshet.catalog.ViewDef;
+import io.freshet.plan.Plan;
 import io.freshet.sql.Sql;
 import io.freshet.sql.bind.Replanner;
 import io.freshet.sql.bound.Bound;
@@ -20,7 +21,7 @@ class SlowedTablesTest {
     private final AtomicLong ids = new AtomicLong(1000);
     private Catalog catalog = Catalog.empty(List.of("s"));
 
-    /** Such a view is planned again when its cluster is converted. */
+    /** The raise keeps the first, and plans the second again. */
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -41,6 +42,7 @@ class SlowedTablesTest {
         Catalog before = catalog;
         catalog = catalog.apply(Replanner.raise(catalog, newest(), 7, _ -> {}, ids::incrementAndGet));
         assertThat(newest().version()).isEqualTo(7);
+        assertThat(catalog.replacements().drafts()).hasSize(query.contains("RECURSIVE") ? 1 : 0);
         assertThat(SlowedTables.of(newest(), catalog)).containsExactly(table);
 
         catalog = before;
@@ -60,7 +62,7 @@ class SlowedTablesTest {
                 v.name(),
                 v.sql(),
                 v.columns(),
-                v.plan(),
+                withLimitOfRounds(v.plan()),
                 v.sources(),
                 v.relation(),
                 v.since(),
@@ -72,6 +74,12 @@ class SlowedTablesTest {
                 v.called(),
                 v.wording(),
                 null);
+    }
+
+    private static Plan withLimitOfRounds(Plan plan) {
+        return plan instanceof Plan.Recursive r
+                ? new Plan.Recursive(r.base(), r.step(), r.distinct(), r.rounds(), r.wanted(), null)
+                : plan.mapInputs(SlowedTablesTest::withLimitOfRounds);
     }
 
     private void run(String sql) {

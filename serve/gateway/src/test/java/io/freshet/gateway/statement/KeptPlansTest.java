@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.catalog.Catalog;
 import io.freshet.gateway.cluster.Meters;
+import io.freshet.gateway.query.Stored;
 import io.freshet.sql.Sql;
 import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.bound.Environment;
@@ -37,7 +38,7 @@ class KeptPlansTest {
         Environment environment = new Environment(catalog, SystemObjects.NONE, () -> 1);
         plans.add(statement, catalog);
         statement.setPlanned(
-                Planned.of(catalog, null, null, Sql.bind(parsed, environment, List.of()), _ -> true), true);
+                Planned.of(catalog, null, null, Sql.bind(parsed, environment, List.of()), Stored.ALL), true);
         return statement;
     }
 }

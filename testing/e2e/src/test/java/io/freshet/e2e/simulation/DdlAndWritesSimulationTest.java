@@ -152,6 +152,29 @@ class DdlAndWritesSimulationTest {
         assertThat(succeed(two, "SELECT count(*) FROM a.old WHERE z > 5")).isEqualTo("5000");
     }
 
+    @Test
+    void anUncommittedColumnShowsNoValueOfAnotherInItsPlace() {
+        start(1);
+        String read = "SELECT z FROM a.old WHERE id = 0";
+        succeed(
+                two,
+                "BEGIN; ALTER TABLE a.old ADD z int DEFAULT 5; CREATE MATERIALIZED VIEW v AS SELECT sum(z) FROM a.old");
+        sim.network().cut((from, to) -> from.startsWith("controller-") && to.equals("gateway-2"));
+        succeed(one, "ALTER TABLE a.old ADD w int DEFAULT 5");
+        succeed(one, "UPDATE a.old SET w = 77");
+
+        assertThat(succeed(two, read)).isEqualTo("5");
+        assertThat(succeed(two, "TABLE v")).isEqualTo("5");
+
+        sim.network().heal();
+        succeed(two, "ROLLBACK");
+        succeed(two, "BEGIN; ALTER TABLE a.old ADD z int DEFAULT 6");
+        assertThat(succeed(two, read)).isEqualTo("6");
+        succeed(two, "COMMIT");
+        succeed(two, "UPDATE a.old SET z = 7");
+        assertThat(succeed(two, read)).isEqualTo("7");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aColumnThatIsRolledBackToASavepointNeverReachesTheSource(boolean hasBeenWritten) {
