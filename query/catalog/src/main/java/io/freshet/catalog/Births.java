@@ -45,14 +45,22 @@ public final class Births {
         return least;
     }
 
-    /** It hides nothing from a role that may read all that it is made of. */
+    /** Whether a statement has found a view or function that reads what the role may not. */
+    public boolean hideRows(List<Premise> names, long role) {
+        return names.stream().flatMap(name -> name.found().stream()).anyMatch(found -> hidesRows(found, role));
+    }
+
+    private boolean hidesRows(long object, long role) {
+        return storedInputsOf(object).anyMatch(input -> !catalog.rights().mayRead(role, input));
+    }
+
     private Frontier least(long view, long role) {
-        List<Long> inputs = storedInputsOf(view).toList();
-        if (inputs.stream().allMatch(input -> catalog.rights().mayRead(role, input))) {
+        if (!hidesRows(view, role)) {
             return Frontier.EMPTY;
         }
         Set<String> sources = catalog.storedSourcesOf(view);
-        inputs.forEach(input -> catalog.tableOfRelation(input).ifPresent(table -> sources.add(table.source())));
+        storedInputsOf(view)
+                .forEach(input -> catalog.tableOfRelation(input).ifPresent(table -> sources.add(table.source())));
         Map<Long, Optional<Frontier>> known = new HashMap<>();
         return earliest(Stream.of(role, Roles.PUBLIC.id()).flatMap(holder -> rightSince(holder, view, known).stream()))
                 .orElse(Frontier.EMPTY)

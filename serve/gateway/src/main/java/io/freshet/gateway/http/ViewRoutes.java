@@ -70,7 +70,11 @@ final class ViewRoutes {
                                             request.view(),
                                             job.await(cluster.mirror().read(request.view(), request.filter(), least)));
                             return cluster.failingRows()
-                                    .name(job, user, List.of(request.view()), read)
+                                    .name(
+                                            job,
+                                            user,
+                                            List.of(request.view()),
+                                            request.terms().discretion().await(() -> read))
                                     .thenApply(rows -> contents(request, rows));
                         }))
                 .thenCompose(contents -> send(job, exchange, contents, user));
@@ -89,7 +93,7 @@ final class ViewRoutes {
         JsonRows format = new JsonRows(contents.terms.columns());
         // Between rows this holds what goes before the next one: at first the opening, and then a comma.
         StringBuilder text = Json.openArray("rows", describe(contents, user));
-        return new RowCursor(new ComputedRows(contents.shown()))
+        return new RowCursor(contents.terms.discretion().over(new ComputedRows(contents.shown())))
                 .read(
                         job,
                         RowCursor.ALL,

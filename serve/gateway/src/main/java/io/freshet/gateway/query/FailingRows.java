@@ -54,7 +54,7 @@ public final class FailingRows {
             "The rows that the view fails on are being searched for. Read it again to see them.";
 
     /** Errors whose messages have no value of a row. */
-    private static final Set<SqlState> QUOTING_NOTHING = Set.of(
+    static final Set<SqlState> QUOTING_NOTHING = Set.of(
             SqlState.DIVISION_BY_ZERO, SqlState.CARDINALITY_VIOLATION, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
 
     private final Cluster cluster;

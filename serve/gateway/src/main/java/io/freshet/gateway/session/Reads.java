@@ -22,6 +22,7 @@ import io.freshet.gateway.live.LiveQuery;
 import io.freshet.gateway.query.Answer;
 import io.freshet.gateway.query.CatchingUp;
 import io.freshet.gateway.query.Constants;
+import io.freshet.gateway.query.Discretion;
 import io.freshet.gateway.query.OwnCommits;
 import io.freshet.gateway.query.QueryExplainer;
 import io.freshet.gateway.query.QueryRunner;
@@ -101,17 +102,18 @@ final class Reads {
     }
 
     CompletableFuture<RowSource> select(Job job, Planned planned, Bindings bindings) {
+        Discretion discretion = Discretion.of(planned, session.caller.user().roleIn(planned.catalog()));
         return namingRows(
                         job,
                         planned.query().views(),
-                        QueryRunner.run(
+                        discretion.await(() -> QueryRunner.run(
                                 session.cluster,
                                 job,
                                 session.transactions.current(),
                                 SystemCatalog.rowsFor(session.caller),
                                 planned.query(),
                                 planned.prepared().lookups().premises(),
-                                bindings))
+                                bindings)))
                 .thenCompose(answer -> confirmNames(job, planned, answer))
                 .thenApply(answer -> {
                     requireNames(planned, answer);
@@ -130,7 +132,7 @@ final class Reads {
                                 Long.toString(session.cluster.controller().lagMillis(moment)));
                         noticeStall(planned, moment);
                     }
-                    return answer.rows();
+                    return discretion.over(answer.rows());
                 });
     }
 

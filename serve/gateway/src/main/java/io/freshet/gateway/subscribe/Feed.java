@@ -15,6 +15,7 @@ import io.freshet.gateway.async.Signal;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.limit.SharedClaim;
+import io.freshet.gateway.query.Discretion;
 import io.freshet.mirror.Mirror;
 import io.freshet.mirror.Subscription;
 import io.freshet.mirror.Update;
@@ -171,6 +172,11 @@ public final class Feed implements AutoCloseable {
                 : List.of(format, terms.viewpoint().entry(), frontierOnRows);
     }
 
+    /** An update's rows may be computed only as they are read, and can then fail. */
+    Discretion discretion() {
+        return terms.discretion();
+    }
+
     boolean hasFrontierOnRows() {
         return frontierOnRows;
     }
@@ -289,7 +295,7 @@ public final class Feed implements AutoCloseable {
         return isBoundToWhatIsGone(e) && terms.areNamedIn(cluster.catalog())
                 ? new SqlException(
                         SqlState.SNAPSHOT_TOO_OLD, "view \"" + view.name() + "\" has been made again: subscribe afresh")
-                : cluster.failingRows().concealed(e, user, views);
+                : cluster.failingRows().concealed(discretion().told(e), user, views);
     }
 
     private @Nullable Update next() {

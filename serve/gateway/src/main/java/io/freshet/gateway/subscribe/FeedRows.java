@@ -62,7 +62,9 @@ public final class FeedRows implements RowSource {
         }
         Update current = update;
         int index = piece;
-        RowBatch rows = current == null ? null : next.poll(() -> Lines.asRows(feed, current, index));
+        RowBatch rows = current == null
+                ? null
+                : next.poll(() -> feed.discretion().get(() -> Lines.asRows(feed, current, index)));
         piece += rows == null ? 0 : 1;
         return rows;
     }

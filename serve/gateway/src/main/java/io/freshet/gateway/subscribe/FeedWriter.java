@@ -145,8 +145,12 @@ public final class FeedWriter {
     private @Nullable Piece encoded(Update update) {
         int index = nextPiece;
         if (format.isHeavy(update)) {
-            return computed.poll(() -> new Piece(format.encode(update, index)));
+            return computed.poll(() -> new Piece(encode(update, index)));
         }
-        return update.encoding(format.key(), EncodedUpdate::new).get(index, () -> format.encode(update, index));
+        return update.encoding(format.key(), EncodedUpdate::new).get(index, () -> encode(update, index));
+    }
+
+    private byte[] encode(Update update, int piece) {
+        return feed.discretion().get(() -> format.encode(update, piece));
     }
 }

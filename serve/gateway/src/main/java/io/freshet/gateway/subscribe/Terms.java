@@ -17,6 +17,7 @@ import io.freshet.expr.eval.Bindings;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.query.Constants;
+import io.freshet.gateway.query.Discretion;
 import io.freshet.gateway.statement.Planned;
 import io.freshet.plan.ColumnDef;
 import io.freshet.sql.bound.Bound;
@@ -39,7 +40,8 @@ public record Terms(
         List<ColumnDef> columns,
         @Nullable List<Expr> outputs,
         Viewpoint viewpoint,
-        Frontier birth) {
+        Frontier birth,
+        Discretion discretion) {
     /** It computes constants, so call it where that may take long. */
     public static Terms of(
             Planned planned, Bound.Subscribe statement, Bindings bindings, long role, List<String> searchPath) {
@@ -68,7 +70,8 @@ public record Terms(
                 List.of(),
                 null,
                 Viewpoint.together(parts.stream().map(Terms::viewpoint).toList()),
-                parts.stream().map(Terms::birth).reduce(Frontier.EMPTY, Frontier::join));
+                parts.stream().map(Terms::birth).reduce(Frontier.EMPTY, Frontier::join),
+                parts.stream().map(Terms::discretion).reduce(Discretion.NONE, Discretion::or));
     }
 
     private static Terms of(
@@ -92,7 +95,8 @@ public record Terms(
                                 .map(output -> Constants.fix(output, bindings))
                                 .toList(),
                 Viewpoint.of(planned, statement, bindings, role + " " + searchPath, isLive),
-                new Births(planned.catalog()).least(planned.prepared().lookups().premises(), role));
+                new Births(planned.catalog()).least(planned.prepared().lookups().premises(), role),
+                Discretion.of(planned, role));
     }
 
     /** For a materialized view under its full name. */
@@ -109,7 +113,8 @@ public record Terms(
                 view.columns(),
                 null,
                 Viewpoint.NONE,
-                Frontier.EMPTY);
+                Frontier.EMPTY,
+                Discretion.NONE);
     }
 
     /** What its first frontier must cover, if the client asks for this much. */

@@ -88,6 +88,18 @@ class HiddenRowsSimulationTest {
         assertThat(reader.run("TABLE open").value()).isEqualTo("mended");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"TABLE open", "DECLARE c CURSOR FOR SUBSCRIBE open", "COPY (SUBSCRIBE open) TO STDOUT"})
+    void anErrorQuotesAValueOnlyToThoseWhoMayReadIt(String read) {
+        run("UPDATE a.loads SET note = '7' WHERE depot = 1");
+        run("CREATE VIEW open AS SELECT depot FROM loads WHERE note::int > 0; GRANT SELECT ON open TO ana");
+
+        SqlClient.Answer refusal = reader.run(read);
+        assertThat(refusal.state()).isEqualTo("22P02");
+        assertThat(refusal.message()).doesNotContain("secret");
+        assertThat(admin.run(read).message()).contains("secret");
+    }
+
     @Test
     void aRightCanBeGrantedWhileEverySourceIsAway() {
         run(OPEN);
