@@ -17,6 +17,16 @@ A commit that outlasts the second is probed, and taken back after 0.7 s with no 
 
 These were judged by reading. Only the chosen one was built.
 
+**Cost.** Twelve clients on loopback made prepared one-row updates, and counted the segments that they were sent beyond their answers. The machine was crowded, so the counts say more than the times. There was one run of each.
+
+| Rest before the commit | Commits | Extra segments, 0.5.0 | Now | Median ms, 0.5.0 | Now |
+| --- | --- | --- | --- | --- | --- |
+| none | 2,400 | 0 | 0 | 8.3 | 8.7 |
+| 0.5 s | 72 | 0 | 0 | 3.9 | 3.1 |
+| 1.3 s | 72 | 0 | 72 | 4.1 | 5.8 |
+
+So an idle client pays about 2 ms here, and its round trip elsewhere. I had expected 40 ms of delayed acknowledgement, but the Linux clients here didn't delay it after such a rest. Other systems may. A busy connection costs four system calls a second. Lumen was not timed.
+
 **What is left.**
 
 - A proxy acknowledges for its client, and the protocol has no message that a client must answer during a statement. The gateway gets the same bytes from a client that has gone and from one that waits, so [that stays an assumption](../docs/assumptions.md).
