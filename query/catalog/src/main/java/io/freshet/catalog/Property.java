@@ -449,6 +449,7 @@ public sealed interface Property extends CatalogEntry {
 
     /**
      * A sink as it ran until it was stopped, dropped or started anew. A gateway removes this once no commit of that run can reach its target.
+     * A stopped run stands for a dropped sink whose table has yet to lose its trigger.
      *
      * @param dropped the sink once it is dropped, and whatever the statement that dropped it may have named
      */

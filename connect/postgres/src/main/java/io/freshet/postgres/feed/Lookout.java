@@ -17,6 +17,7 @@ import java.net.NoRouteToHostException;
 import java.net.SocketTimeoutException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,12 @@ final class Lookout {
 
     /** The {@link Sighting#watch} of a session that was taken from another lookout. */
     static final long INHERITED = 0;
+
+    /** A failover slot sends nothing that these standbys lack. */
+    private static final String AWAITED_SLOTS = """
+            SELECT name FROM regexp_split_to_table(lower(current_setting('synchronized_standby_slots', true)), '[ ,"]+') name
+            WHERE name <> '' AND NOT EXISTS (SELECT FROM pg_replication_slots
+              WHERE slot_name = name AND (active OR restart_lsn >= pg_current_wal_flush_lsn()))""";
 
     private record Watch(long number, Session session) {}
 
@@ -48,6 +55,7 @@ final class Lookout {
     private @Nullable Sighting latest;
     private @Nullable String failure;
     private volatile boolean silent;
+    private volatile List<String> awaitedSlots = List.of();
     private long sweepAtNanos = System.nanoTime();
 
     /** @param onLost called when the address moves or the session breaks, unless the server is shutting down and will end the others itself */
@@ -89,6 +97,9 @@ final class Lookout {
                         sweep(session);
                     }
                     last = look(session, last);
+                    awaitedSlots = !last.standby() && last.hasFailoverSlot()
+                            ? session.all(AWAITED_SLOTS, row -> row.getString(1))
+                            : List.of();
                     silent = false;
                     finish(last, null, last.atNanos());
                 }
@@ -118,6 +129,16 @@ final class Lookout {
     synchronized String silence() {
         return Confidential.mark(server) + " does not answer"
                 + (failure == null ? "" : " (" + Confidential.mark(failure) + ")");
+    }
+
+    /** Why the server holds its stream back, if it does. */
+    @Nullable
+    String heldBack() {
+        List<String> slots = awaitedSlots;
+        return slots.isEmpty()
+                ? null
+                : "no standby is reading the slot " + Confidential.mark(slots.getFirst())
+                        + ", which is in synchronized_standby_slots: start that standby, or take it off the list";
     }
 
     /** Whether the last question got neither an answer nor a refusal. */

@@ -34,6 +34,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Watches a source's servers and keeps their slots, for one leadership. */
@@ -163,7 +164,12 @@ public final class PostgresLink implements Connector.Link {
                         .max()
                         .orElse(0),
                 bench.activity().leftOut,
-                survey.lackOfPrimary());
+                Stream.concat(
+                                Stream.ofNullable(survey.lackOfPrimary()),
+                                bench.servers().lookouts().stream().map(Lookout::heldBack))
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse(null));
     }
 
     @Override

@@ -22,7 +22,7 @@ public final class PaceFunction {
 
     /**
      * The end of the log may be past a page's header, which a position leaves out. A source has two sessions for a while when its leader
-     * changes, or none.
+     * changes, or none. Any role can give its session such a name, so only those count that may replicate, as Freshet's must.
      */
     private static final String DEFINITION = """
             CREATE OR REPLACE FUNCTION freshet_pace.keep_pace(timeout interval DEFAULT '1 minute') RETURNS boolean
@@ -38,6 +38,8 @@ public final class PaceFunction {
                 SELECT min(furthest) INTO taken FROM (
                   SELECT max(split_part(application_name, ' ', 4)::numeric) AS furthest FROM pg_stat_activity
                   WHERE datname = current_database() AND application_name ~ '^freshet [0-9a-f]+ paced [0-9]+$'
+                    AND EXISTS (SELECT FROM pg_roles r WHERE pg_has_role(usesysid, r.oid, 'MEMBER')
+                      AND (r.rolname = 'rds_replication' OR r.oid = usesysid AND (r.rolreplication OR r.rolsuper)))
                   GROUP BY split_part(application_name, ' ', 2)) sources;
                 IF taken >= written - 40 THEN RETURN true; END IF;
                 IF taken IS NOT NULL THEN heard := clock_timestamp(); END IF;

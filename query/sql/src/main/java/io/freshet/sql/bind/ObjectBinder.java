@@ -103,7 +103,8 @@ final class ObjectBinder {
     private boolean isUnfinished(Target target) {
         return target.kind() == ObjectKind.SINK
                 && Property.UnfinishedRun.allIn(catalog)
-                        .anyMatch(run -> run.name().equals(target.name().name()));
+                        .anyMatch(run -> !run.isStopped()
+                                && run.name().equals(target.name().name()));
     }
 
     private void drop(CatalogObject object, boolean withMembers, Cascade cascade) {

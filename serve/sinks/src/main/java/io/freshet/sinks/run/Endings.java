@@ -133,8 +133,12 @@ public final class Endings {
 
     private void attempt(SinkDef run, long endedAt, Consumer<Ending> then) {
         release(run, failure -> {
-            if (failure.isEmpty() || run.isStopped()) {
-                then.accept(failure.isEmpty() ? Ending.RELEASED : Ending.QUIET);
+            if (failure.isEmpty()) {
+                then.accept(Ending.RELEASED);
+                return;
+            }
+            if (run.isStopped()) {
+                rememberGuard(run, () -> then.accept(Ending.QUIET));
                 return;
             }
             Duration left = LAST_COMMIT.minusNanos(loop.nanoTime() - endedAt);
@@ -142,7 +146,7 @@ public final class Endings {
                     left.isNegative() ? Duration.ZERO : left,
                     () -> askIfQuiet(run, failure.get(), isQuiet -> {
                         if (isQuiet) {
-                            unfinished.remove(run::equals, () -> then.accept(Ending.QUIET));
+                            rememberGuard(run, () -> unfinished.remove(run::equals, () -> then.accept(Ending.QUIET)));
                         } else if (unfinished.all().noneMatch(run::equals)) {
                             // Another gateway has reached the target, or a later sink has, with its own login.
                             then.accept(Ending.RELEASED);
@@ -153,6 +157,16 @@ public final class Endings {
                         }
                     }));
         });
+    }
+
+    /** A dropped sink's trigger has yet to be removed, perhaps by a gateway that starts later. */
+    private void rememberGuard(SinkDef run, Runnable then) {
+        if (run.destination() instanceof SinkDef.Table
+                && controller.catalog().sink(run.id()).isEmpty()) {
+            unfinished.addStopped(run, then);
+        } else {
+            then.run();
+        }
     }
 
     private void askIfQuiet(SinkDef run, TargetException failure, Consumer<Boolean> then) {

@@ -35,6 +35,14 @@ public final class UnfinishedRuns {
         return controller.catalog().properties(UnfinishedRun.class);
     }
 
+    /** Records a dropped sink as a stopped run, which gateways try to release and for which no statement waits. */
+    void addStopped(SinkDef dropped, Runnable then) {
+        UnfinishedRun stopped = new UnfinishedRun(dropped.with(dropped.destination(), SinkDef.STOPPED));
+        var _ = controller
+                .changeCatalog(List.of(new CatalogChange.SetProperty(stopped)))
+                .whenComplete((_, _) -> loop.execute(then));
+    }
+
     /** It calls back even if the catalog can't be changed. What stays there only makes the next statement ask again. */
     void remove(Predicate<SinkDef> which, Runnable then) {
 

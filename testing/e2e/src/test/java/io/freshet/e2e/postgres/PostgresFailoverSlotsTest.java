@@ -66,6 +66,20 @@ class PostgresFailoverSlotsTest {
     }
 
     @Test
+    void aSourceSaysWhichSynchronizedStandbyItWaitsFor() {
+        try (PostgresCluster servers = new PostgresCluster();
+                Following source = followAlone("heldback", servers)) {
+            source.primary.set("synchronized_standby_slots", PostgresCluster.STANDBY);
+            servers.standby().stop("fast");
+            source.write("SET synchronous_commit = local", "UPDATE t SET n = 1");
+            source.awaitStatus("waiting_for", "synchronized_standby_slots");
+            assertThat(source.status("state")).isEqualTo("waiting");
+            servers.standby().startAgain();
+            source.assertSame("heldback_v", ALL);
+        }
+    }
+
+    @Test
     void aSlotIsNoProofIfItsServerLacksAShownCommit() {
         try (PostgresCluster servers = new PostgresCluster();
                 Following source = followAlone("laggard", servers)) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.e2e.TestCluster;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -78,6 +79,12 @@ class PostgresPaceTest {
             String withNoTime =
                     "SELECT pg_logical_emit_message(true, 'job', repeat('x', 1000)) IS NULL OR freshet_pace.keep_pace('0')";
             assertThat(rows(job, withNoTime)).containsExactly("f");
+            source.write("ALTER ROLE pacing_job LOGIN PASSWORD 'p'");
+            try (Connection impostor = DriverManager.getConnection(
+                    source.primary.jdbcUrl("pacing").replaceFirst("\\?.*", ""), "pacing_job", "p")) {
+                rows(impostor, "SET application_name = 'freshet 0 paced 1'");
+                keepPaceAfter(job, "SELECT 1");
+            }
             run(FRESHET, "DROP SOURCE pacing CASCADE");
             source.write("DELETE FROM t");
             assertThat(rows(job, "SELECT freshet_pace.keep_pace('1 day')")).containsExactly("f");
