@@ -6,7 +6,9 @@ Scripts: `wrong/sink-that-widens-a-column-shows-readers-an-empty-table` and `han
 
 **Cause.** `ALTER COLUMN TYPE` writes every row anew, under an id that older snapshots don't see. Its `USING` was a plain cast, whose failure was ignored.
 
-**Fix.** The sink first withdraws the frontier in a transaction of its own, and then waits for the snapshots that may still have it, with no lock on the table. Values that can't be cast are given up, since a load follows.
+**Fix.** The sink first withdraws the frontier in a transaction of its own, and then waits for the snapshots that may still have it, with no lock on the table. A snapshot can still be taken between that wait and the commit. For those it truncates the table and stores the rows again by `COPY FREEZE`, which every snapshot sees.
+That is left out where something would notice: a trigger, a rule, a foreign key or a subscriber. Such a reader then gets no frontier and no rows (`wrong/reader-that-begins-during-a-retyping-finds-a-referred-table-empty`).
+Values that can't be cast are given up, since a load follows.
 
 | Not chosen | Why |
 | --- | --- |
@@ -16,4 +18,4 @@ Scripts: `wrong/sink-that-widens-a-column-shows-readers-an-empty-table` and `han
 
 **Test.** `UsersRowsTest.aColumnChangesItsTypeOnlyOnceNoReaderHasTheFrontier`.
 
-**Cost.** A long transaction on the target delays the sink after such a migration.
+**Cost.** A long transaction on the target delays the sink after such a migration. The table is locked while it is written three times, and passes once through the gateway.

@@ -8,7 +8,7 @@ import java.util.List;
 
 /**
  * A table that has been rewritten looks empty to every snapshot from before. So its frontier is withdrawn first, and the snapshots that
- * may still have that are waited for, with no lock on the table.
+ * may still have that are waited for, with no lock on the table. For later ones there are {@link FrozenRows}.
  */
 final class OlderReaders {
     /** So that an ordinary statement has ended. */

@@ -205,24 +205,23 @@ public final class PostgresTarget implements Target {
         ProgressRow.Contents found = session.progress().read().orElseThrow(ProgressRow::moved);
         Adoption adoption = new Adoption(session, columns);
         boolean adopts = adoption.awaits(holder);
-        if ((adopts || found.isOfThisTable())
-                && TableAdapter.of(session, layout, columns).retypes()) {
+        boolean retypes = (adopts || found.isOfThisTable())
+                && TableAdapter.of(session, layout, columns).retypes();
+        if (retypes) {
             OlderReaders.outlast(session, found, permit);
         }
-        if (adopts && session.patiently(() -> adoption.take(layout))) {
-            var _ = session.patiently(() -> {
-                TableSurvey.adopt(session, layout, found, columns);
-                return true;
-            });
-            return TableSurvey.of(
-                    session,
-                    session.layout().orElseThrow(ProgressRow::moved),
-                    session.progress().read().orElseThrow(ProgressRow::moved),
-                    holder,
-                    columns,
-                    false);
+        TableSurvey survey = adopts && session.patiently(() -> adoption.take(layout))
+                ? session.patiently(() -> TableSurvey.adopting(session, layout, found, holder, columns))
+                : TableSurvey.of(session, layout, found, holder, columns, true);
+        if (!retypes
+                || survey.table().layout().storage() == layout.storage()
+                || !FrozenRows.suit(survey.table(), session)) {
+            return survey;
         }
-        return TableSurvey.of(session, layout, found, holder, columns, true);
+        return session.patiently(() -> {
+            FrozenRows.refill(survey.table(), session);
+            return survey.with(TargetTable.of(session.layout().orElseThrow(ProgressRow::moved), columns));
+        });
     }
 
     private void watchAddress(TableSession session) throws SQLException {

@@ -54,7 +54,8 @@ record TableSurvey(
     }
 
     /** Records every row that the table has as a sink's, within the open transaction, which has locked the progress and keeps writers out. */
-    static void adopt(TableSession session, TableLayout layout, ProgressRow.Contents found, SinkColumns view)
+    static TableSurvey adopting(
+            TableSession session, TableLayout layout, ProgressRow.Contents found, Holder holder, SinkColumns view)
             throws SQLException, TargetException {
         TargetTable table =
                 TargetTable.of(TableAdapter.of(session, layout, view).adapt(), view);
@@ -62,5 +63,16 @@ record TableSurvey(
         session.keys().replace(table.keyHash(), rows);
         session.digests().replace(table, Digest.of(rows, table, session.connection()), found.moment());
         session.progress().adopt();
+        return of(
+                session,
+                table.layout(),
+                session.progress().read().orElseThrow(ProgressRow::moved),
+                holder,
+                view,
+                false);
+    }
+
+    TableSurvey with(TargetTable later) {
+        return new TableSurvey(later, hasRows, shown, writtenKey);
     }
 }

@@ -12,6 +12,9 @@ import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.sinks.run.Permit;
 import io.freshet.sinks.run.TargetException;
 import io.freshet.sinks.run.TargetException.Kind;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -32,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
+import org.postgresql.copy.CopyManager;
 
 /** A session of the target's server. Any thread may close it. */
 final class TargetConnection {
@@ -274,6 +278,19 @@ final class TargetConnection {
     CopyIn copyIn(String sql) throws SQLException {
         begin();
         return connection.unwrap(PGConnection.class).getCopyAPI().copyIn(sql);
+    }
+
+    /** Gives one COPY all that another sends, which must fit in memory. */
+    void copy(String out, String in) throws SQLException {
+        begin();
+        CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+        ByteArrayOutputStream data = new ByteArrayOutputStream();
+        try {
+            copies.copyOut(out, data);
+            copies.copyIn(in, new ByteArrayInputStream(data.toByteArray()));
+        } catch (IOException e) {
+            throw new SQLException(e);
+        }
     }
 
     void commit() throws SQLException {
