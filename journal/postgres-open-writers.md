@@ -31,6 +31,14 @@ locked the earlier writers out, and no entry or type has changed since. Without 
 
 ## Repairing
 
-The ledger's edition could have had every source take a new snapshot, during which all its views wait. Most tables can't have met the bug: those of a snapshot, whose slot waited, and those with neither
-a type of the user's nor an entry that is younger than the publication. The others are copied afresh one by one, at the raise. The snapshot's position was never kept, so it is taken from a table that the publication has named from the start.
+The ledger's edition could have had every source take a new snapshot, during which all its views wait. Most tables can't have met the bug: those of a snapshot, whose slot waited, and those with no
+type of the user's, no entry that is younger than the publication, and no partitions under their name. The others are copied afresh, at the raise. The snapshot's position was never kept, so it is taken from a table that the publication has listed from the start, and that was never copied afresh.
 Without such a table, all that are in doubt are copied.
+
+## Two mistakes
+
+A model testing the fix found both.
+
+- At first any table with no later entry and no type dated the snapshot. One that is created under `FOR ALL TABLES`, or rewritten, in the very migration that did the damage looks the same (`wrong/raise-leaves-rows-of-a-spanning-transaction-unrepaired`).
+- The locks were looked for on the table's present leaves, and a partition that is being detached is none of them (`wrong/transaction-that-spans-a-concurrent-detach-leaves-its-rows`).
+  While any detachment is pending, only the proof by ids counts. A table with no partition left waits too, though it has nothing to read.

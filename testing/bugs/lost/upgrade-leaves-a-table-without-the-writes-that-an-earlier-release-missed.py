@@ -34,4 +34,6 @@ cluster.freshet("versions", "--raise")
 db = cluster.connect()
 repaired = until(lambda: attempt(db, "TABLE v ORDER BY id") == [(1,), (2,)], 90)
 needless = cluster.logs_with("Copying table public.first")
-verdict(repaired and not needless, f"the view has {attempt(db, 'TABLE v')}, and the other table was copied by {needless}")
+verdict(
+    repaired and not needless, f"the view has {attempt(db, 'TABLE v')}, and the other table was copied by {needless}"
+)

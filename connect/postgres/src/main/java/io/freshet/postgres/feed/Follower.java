@@ -122,7 +122,8 @@ final class Follower implements AutoCloseable {
     /** See {@link Connection#outlastWriters}. Any thread may ask. */
     boolean outlastWriters(long request, Part part) {
         List<Long> leaves = part.segments().stream().map(Part.Segment::id).toList();
-        boolean waits = !Check.notNull(describer, "the describer").spares(leaves);
+        boolean waits =
+                leaves.isEmpty() || !Check.notNull(describer, "the describer").spares(leaves);
         if (waits) {
             writers.outlast(request, leaves);
         }

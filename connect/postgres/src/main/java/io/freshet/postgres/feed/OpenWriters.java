@@ -51,6 +51,9 @@ final class OpenWriters implements AutoCloseable {
             JOIN (SELECT transactionid, virtualtransaction FROM held WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock') ids
             USING (virtualtransaction)""";
 
+    /** A partition that is being detached is no leaf any more, though its writers' changes may come under its table's name. */
+    private static final String DETACHING = "SELECT EXISTS (SELECT FROM pg_inherits WHERE inhdetachpending)";
+
     /** Every id below {@code oldest} has ended, and none from {@code next} on has been given. */
     private record Ids(long oldest, long next) {}
 
@@ -165,7 +168,7 @@ final class OpenWriters implements AutoCloseable {
 
     private void lookAtLocks() throws SQLException, InterruptedException {
         Visit visit = waits.isEmpty() ? null : visitPrimary();
-        if (visit == null) {
+        if (visit == null || visit.session().one(DETACHING, row -> row.getBoolean(1))) {
             return;
         }
         List<Long> leaves = waits.stream().flatMap(wait -> wait.leaves.stream()).toList();

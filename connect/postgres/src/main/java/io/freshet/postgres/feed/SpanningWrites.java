@@ -54,8 +54,8 @@ final class SpanningWrites {
     }
 
     /**
-     * The tables whose copies may lack such writes, if the release that took them did not wait. A snapshot's slot did wait. A table
-     * that the publication has named since it was made can only have come with a snapshot, which dates the others that did.
+     * The tables whose copies may have got such writes wrong, if the release that took them did not wait. A snapshot's slot did wait, but its
+     * position was not kept. It is that of a table which the publication has listed since it was made, and which was never copied afresh.
      */
     static List<Followed> mayHaveMissed(TableMapping ledger) {
         long oldest = ledger.tables().stream()
@@ -64,14 +64,21 @@ final class SpanningWrites {
                 .orElse(0);
         boolean isSnapshot = ledger.tables().stream()
                 .anyMatch(table -> sinceOf(table) == oldest
-                        && !hasLaterEntry(table, ledger)
-                        && table.published().typeStamps().isEmpty());
+                        && !table.upstream().replaces()
+                        && table.published().leaves().stream().anyMatch(Layout.Leaf::isListedAlone)
+                        && !hasLaterEntry(table, ledger));
         return ledger.tables().stream()
                 .filter(table -> (isSnapshot && sinceOf(table) == oldest)
                         ? table.isByLeaf() && hasLaterEntry(table, ledger)
-                        : hasLaterEntry(table, ledger)
-                                || !table.published().typeStamps().isEmpty())
+                        : mayHaveMetSuchDdl(table, ledger))
                 .toList();
+    }
+
+    private static boolean mayHaveMetSuchDdl(Followed table, TableMapping ledger) {
+        return hasLaterEntry(table, ledger)
+                || !table.published().typeStamps().isEmpty()
+                || (table.published().partitioned()
+                        && (!table.isByLeaf() || table.published().leaves().isEmpty()));
     }
 
     private static long sinceOf(Followed table) {

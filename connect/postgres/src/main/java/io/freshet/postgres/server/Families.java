@@ -94,6 +94,10 @@ final class Families {
         return ENTRY.matcher(stamp).results().map(found -> found.group(1)).collect(Collectors.toSet());
     }
 
+    static boolean isListedAlone(String stamp) {
+        return stamp.matches("null,null" + ENTRY.pattern());
+    }
+
     private Stream<Node> tablesIn(Node node) {
         List<Node> leaves = leavesOf(node);
         // The changes of the partitions that are published may all come under this one's name.

@@ -144,6 +144,11 @@ public record Layout(String stamp, List<Table> tables) {
         public Set<String> entries() {
             return Families.entriesIn(stamp);
         }
+
+        /** Whether it is no partition, and only an entry of its own publishes it. */
+        public boolean isListedAlone() {
+            return Families.isListedAlone(stamp);
+        }
     }
 
     /**

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.expr.SqlType;
 import io.freshet.plan.TableDef;
+import io.freshet.plan.Upstream;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.server.Layout;
 import java.util.List;
@@ -61,13 +62,29 @@ class SpanningWritesTest {
                 .containsExactly(added);
     }
 
+    @Test
+    void aTableThatWasMadeOrRewrittenInTheSameMigrationDatesNoSnapshot() {
+        Followed relabelled = followed(table(1, "9 1", leaf(1, "null,null,null", 10)), 200);
+        Followed made = followed(table(2, "", leaf(2, "null,null,null", 10)), 200);
+        Followed inSchema = followed(table(3, "", leaf(3, "null,6 700 900,null", 10)), 200);
+        Followed listed = followed(table(4, "", leaf(4, LISTED_AT_FIRST, 10)), 200);
+        Followed rewritten = listed.with(listed.upstream().setAside(200));
+        assertThat(SpanningWrites.mayHaveMissed(ledger(relabelled, made, inSchema, rewritten)))
+                .containsExactly(relabelled);
+    }
+
     private static TableMapping ledger(Followed... tables) {
         return new TableMapping(1, PUBLICATION, List.of(tables), null, List.of());
     }
 
     private static Followed followed(Layout.Table table, long since) {
+        Upstream upstream = new Upstream(table.oid(), List.of(), 0, 0, false, Upstream.Heirs.NONE, null, null);
         return new Followed(
-                table, new TableDef(table.oid(), "s", table.name(), List.of(), List.of()), null, since, false);
+                table,
+                new TableDef(table.oid(), "s", table.name(), List.of(), List.of()).with(upstream),
+                null,
+                since,
+                false);
     }
 
     private static Layout layout(Layout.Table table) {

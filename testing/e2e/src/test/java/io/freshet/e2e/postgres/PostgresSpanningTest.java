@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Transactions that are open across DDL which doesn't wait for them. A seed deals each kind of such DDL a table's shape, its writes and
@@ -165,6 +166,33 @@ class PostgresSpanningTest {
             assertThat(source.read("TABLE elsewhere.b")).containsExactly("1");
             Following.rows(job, "COMMIT");
             assertThat(source.read("TABLE elsewhere.c")).containsExactly("2");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPartitionThatIsDetachedBesideItsWriterLeavesNoRow(boolean isTheLast) throws Exception {
+        String name = "detached_" + isTheLast;
+        try (Following source = Following.prepare(
+                        name,
+                        Following.shared(1),
+                        "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id)",
+                        "CREATE TABLE old PARTITION OF t (CHECK (id >= 0 AND id < 10)) FOR VALUES FROM (0) TO (10)",
+                        isTheLast ? "SELECT" : "CREATE TABLE new PARTITION OF t FOR VALUES FROM (10) TO (20)",
+                        "DROP PUBLICATION freshet; CREATE PUBLICATION freshet FOR TABLE t WITH (publish_via_partition_root)");
+                Connection job = source.connect(source.primary)) {
+            run(source.servers.createSourceOnPrimary(name));
+            source.createView(name + "_v", "TABLE $.t");
+            source.assertSame(name + "_v", "TABLE $.t");
+            source.write("INSERT INTO t VALUES (1)");
+            source.assertSame(name + "_v", "TABLE $.t");
+            Following.rows(job, "BEGIN; INSERT INTO t VALUES (2)");
+            Thread detaching =
+                    Thread.ofVirtual().start(() -> source.write("ALTER TABLE t DETACH PARTITION old CONCURRENTLY"));
+            Thread.sleep(OPEN);
+            Following.rows(job, "COMMIT");
+            detaching.join();
+            assertThat(source.read("TABLE " + name + "_v")).isEmpty();
         }
     }
 

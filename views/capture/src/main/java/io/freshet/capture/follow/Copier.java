@@ -290,9 +290,11 @@ final class Copier {
     private void work(CopyJob job) {
         if (job.copy.isPurging()) {
             purge(job.copy);
+        } else if (attempt.head() < job.start()) {
+            return;
         } else if (job.copy.hasReadAll()) {
             conclude(job);
-        } else if (attempt.head() < job.start() || !hasFreeSession() || job.isResting(attempt.env.nanoTime())) {
+        } else if (!hasFreeSession() || job.isResting(attempt.env.nanoTime())) {
             return;
         } else if (job.needsPin() && job.pin == null) {
             pin(job);
@@ -453,7 +455,8 @@ final class Copier {
         if (copy.isPurging() || (predecessor != null && predecessor.copy.isPurging())) {
             purges.remove(copy.tableId());
         }
-        if (copy.done().isEmpty() && !copy.hasReadAll()) {
+        // A table that has lost its last segment has nothing to read, but may yet be sent that one's changes.
+        if (copy.done().isEmpty() && (!copy.hasReadAll() || copy.part().tag() == Keys.WHOLE)) {
             job.writers = predecessor != null && hasSameContents(predecessor.copy.part(), copy.part())
                     ? predecessor.writers
                     : outlastWriters(copy);
