@@ -19,6 +19,9 @@ public final class StampedEdits {
     /** The lane of a key whose latest time two lanes have. Its row fails until a later one comes. */
     public static final long TIED = -1;
 
+    /** Says of a {@linkplain #putPartial partial put} that every earlier one of its key in its lane has been read. */
+    public static final long UNBROKEN = -1;
+
     /** No {@linkplain Keys key} starts with two NULLs. */
     private static final int MARK_BYTES = 2;
 
@@ -34,7 +37,7 @@ public final class StampedEdits {
      * has it, in whichever lane, and fails if a put that was never read may have changed it.
      *
      * @param offset its place in its lane
-     * @param unbrokenFrom every put of the key that its lane has had from this place on has been read
+     * @param unbrokenFrom {@link #UNBROKEN}, or else that holds only after a put of the key at this place or a later one
      */
     public static void putPartial(
             RowBuilder out,

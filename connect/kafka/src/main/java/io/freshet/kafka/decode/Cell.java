@@ -151,12 +151,12 @@ final class Cell {
 
     private Datum ofNumber(Number number) {
         if (isTimestamp()) {
-            String infinity = number instanceof Long count ? LogicalTypes.infinityOf(count) : null;
-            if (infinity != null) {
-                return parse(infinity);
-            }
             if (epochUnit == null) {
                 throw bad("a number is no time, unless the table has the option epoch_unit");
+            }
+            String infinity = number instanceof Long whole ? LogicalTypes.infinityOf(whole, epochUnit) : null;
+            if (infinity != null) {
+                return parse(infinity);
             }
             BigDecimal count = bounded(number);
             return ofMicros(

@@ -19,34 +19,41 @@ final class LogicalTypes {
     private static final int MOST_DECIMAL_BYTES = 4096;
     private static final Pattern SCALE = Pattern.compile("-?\\d{1,9}");
 
-    /** What Debezium sends for PostgreSQL's infinite timestamps, whether it counts milliseconds or microseconds. */
+    /** The JDBC driver's counts for PostgreSQL's infinite timestamps. Debezium sends them as milliseconds or as microseconds. */
     private static final Map<Long, String> INFINITE_TIMES =
             Map.of(9_223_372_036_825_200_000L, "infinity", -9_223_372_036_832_400_000L, "-infinity");
 
-    /** The same where it counts nanoseconds. */
-    private static final Map<Long, String> INFINITE_NANOS =
-            Map.of(Long.MAX_VALUE, "infinity", Long.MIN_VALUE, "-infinity");
+    /** What its later releases send. */
+    private static final Map<Long, String> EXTREMES = Map.of(Long.MAX_VALUE, "infinity", Long.MIN_VALUE, "-infinity");
 
-    /** And for its infinite dates. */
-    private static final Map<LocalDate, String> INFINITE_DATES =
-            Map.of(LocalDate.of(5_877_611, 6, 21), "infinity", LocalDate.of(-5_877_611, 6, 22), "-infinity");
+    /** And what it sends for infinite dates, as days since 1970. In its earlier releases the first overflows. */
+    private static final Map<Long, String> INFINITE_DATES = Map.of(
+            LocalDate.of(5_877_611, 6, 21).toEpochDay(),
+            "infinity",
+            -2_147_472_692L,
+            "infinity",
+            LocalDate.of(-5_877_611, 6, 22).toEpochDay(),
+            "-infinity");
 
     private LogicalTypes() {}
 
-    /** The infinity that a count since 1970 stands for, or null. */
-    static @Nullable String infinityOf(long count) {
-        return INFINITE_TIMES.get(count);
+    /** The infinity that a count since 1970 stands for, or null. As a time it would be over 290,000 years away. */
+    static @Nullable String infinityOf(long count, ChronoUnit unit) {
+        if (unit == ChronoUnit.NANOS) {
+            return null;
+        }
+        boolean isRounded = unit == ChronoUnit.MILLIS && count > Long.MIN_VALUE / 1000 && count < Long.MAX_VALUE / 1000;
+        return EXTREMES.getOrDefault(count, INFINITE_TIMES.get(isRounded ? count * 1000 : count));
     }
 
-    /** The same for one that is known to be Debezium's. */
+    /** The same for one that is known to be Debezium's, in any unit. */
     static @Nullable String debeziumsInfinityOf(long count) {
-        return INFINITE_NANOS.getOrDefault(count, INFINITE_TIMES.get(count));
+        return infinityOf(count, ChronoUnit.MICROS);
     }
 
     /** A date, or the text of an infinite one. */
     static Object dateOf(long daysSince1970) {
-        LocalDate date = LocalDate.ofEpochDay(daysSince1970);
-        return Objects.requireNonNullElse(INFINITE_DATES.get(date), date);
+        return Objects.requireNonNullElse(INFINITE_DATES.get(daysSince1970), LocalDate.ofEpochDay(daysSince1970));
     }
 
     /**
@@ -96,9 +103,9 @@ final class LogicalTypes {
                         "local-timestamp-millis",
                         "io.debezium.time.Timestamp",
                         "org.apache.kafka.connect.data.Timestamp" ->
-                    instantOf(number, ChronoUnit.MILLIS, infinityOf(number));
+                    instantOf(number, ChronoUnit.MILLIS, infinityOf(number, ChronoUnit.MILLIS));
                 case "timestamp-micros", "local-timestamp-micros", "io.debezium.time.MicroTimestamp" ->
-                    instantOf(number, ChronoUnit.MICROS, infinityOf(number));
+                    instantOf(number, ChronoUnit.MICROS, infinityOf(number, ChronoUnit.MICROS));
                 case "timestamp-nanos", "local-timestamp-nanos" -> Instant.EPOCH.plusNanos(number);
                 case "io.debezium.time.NanoTimestamp" ->
                     instantOf(number, ChronoUnit.NANOS, debeziumsInfinityOf(number));

@@ -117,7 +117,7 @@ public final class RecordDecoder {
     /**
      * Adds a record's edits.
      *
-     * @param unbrokenFrom the cleaner has taken no unread record of its key from this offset of its partition on
+     * @param unbrokenFrom as for {@link StampedEdits#putPartial}
      */
     public Outcome decode(ConsumerRecord<byte[], byte[]> record, long serial, long unbrokenFrom, RowBuilder out) {
         this.unbrokenFrom = unbrokenFrom;

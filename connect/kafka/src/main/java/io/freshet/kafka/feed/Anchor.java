@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * The last record that has been read of a partition, be it a marker or an aborted one. A log that has another at its offset is not the log
  * that was read, whatever its epochs say.
  *
+ * @param offset -1 if that record was gone before it could be noted
  * @param checksum of the record's timestamp, key and value, which the cleaner keeps when it writes a batch again
- * @param latestMillis no record that has been read of the partition has a later timestamp
+ * @param latestMillis no record up to there has a later timestamp
  */
 @Since(8)
 public record Anchor(long offset, int checksum, long latestMillis) {
@@ -26,6 +27,14 @@ public record Anchor(long offset, int checksum, long latestMillis) {
                 record.offset(),
                 checksumOf(record.timestamp(), Utils.wrapNullable(record.key()), Utils.wrapNullable(record.value())),
                 latestMillis);
+    }
+
+    static Anchor withoutRecord(long latestMillis) {
+        return new Anchor(-1, 0, latestMillis);
+    }
+
+    boolean hasRecord() {
+        return offset >= 0;
     }
 
     /** The least timestamp that no record which has been read has reached. Brokers take a negative one for a special request. */

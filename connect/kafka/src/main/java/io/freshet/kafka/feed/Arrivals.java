@@ -2,6 +2,7 @@ package io.freshet.kafka.feed;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,6 +24,7 @@ final class Arrivals {
     private final Place start;
     private final long mostBytes;
     private final List<Lane> lanes = new ArrayList<>();
+    private final BitSet everProved = new BitSet();
     private long[] wanted = {};
     private long bytes;
     private int turn;
@@ -132,6 +134,14 @@ final class Arrivals {
 
     synchronized void judge(int partition, Proof.Verdict verdict) {
         lane(partition).verdict = verdict;
+        if (verdict instanceof Proof.Proved) {
+            everProved.set(partition);
+        }
+    }
+
+    /** How many partitions have been proved at some time. */
+    synchronized int provedSoFar() {
+        return everProved.cardinality();
     }
 
     private Lane lane(int partition) {

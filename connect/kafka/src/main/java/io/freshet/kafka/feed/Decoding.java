@@ -3,6 +3,7 @@ package io.freshet.kafka.feed;
 import io.freshet.connect.api.Confidential;
 import io.freshet.connect.api.Edits;
 import io.freshet.connect.api.Stall;
+import io.freshet.connect.api.StampedEdits;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.kafka.decode.RecordDecoder;
 import io.freshet.kafka.decode.Registry;
@@ -116,7 +117,9 @@ final class Decoding {
                     return;
                 }
                 long serial = portion.firstSerial + portion.decoded++;
-                long unbrokenFrom = cleaned != null && record.offset() < cleaned.upto() ? cleaned.holeEnd() : 0;
+                long unbrokenFrom = cleaned != null && record.offset() < cleaned.upto()
+                        ? cleaned.keptFrom()
+                        : StampedEdits.UNBROKEN;
                 RecordDecoder.Outcome outcome = switch (truncation.orderOf(record)) {
                     case BEFORE -> RecordDecoder.Outcome.TAKEN;
                     case UNKNOWN -> decoder.decodeBesideTruncation(record, serial, portion.edits);

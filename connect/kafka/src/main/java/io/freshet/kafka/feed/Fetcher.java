@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicIdPartition;
@@ -33,14 +34,10 @@ final class Fetcher implements AutoCloseable {
     private static final int POLL_WHEN_FULL_MILLIS = 2;
     private static final long RETRY_NANOS = Duration.ofMillis(20).toNanos();
 
-    /** Each brings a batch. */
-    private static final int PROOFS_AT_ONCE = 16;
-
     private final class Partition {
         final TopicIdPartition name;
         Mark at;
         Proof.Verdict verdict = new Proof.Unknown();
-        long proveAtNanos = System.nanoTime();
         boolean isAsked;
 
         @Nullable
@@ -53,7 +50,6 @@ final class Fetcher implements AutoCloseable {
 
         void judge(Proof.Verdict latest) {
             verdict = latest;
-            proveAtNanos = System.nanoTime() + RETRY_NANOS;
             arrivals.judge(name.partition(), latest);
         }
 
@@ -62,7 +58,7 @@ final class Fetcher implements AutoCloseable {
         }
     }
 
-    private record Fetch(Wire.Call call, List<Partition> partitions, long askedNanos) {}
+    private record Fetch(Wire.Call call, List<Partition> partitions) {}
 
     final Arrivals arrivals;
 
@@ -76,6 +72,7 @@ final class Fetcher implements AutoCloseable {
     private final BufferSupplier buffers = BufferSupplier.create();
     private @Nullable Thread thread;
     private int turn;
+    private long proveAtNanos = System.nanoTime();
     private volatile List<Leader> leaders = List.of();
     private volatile @Nullable Long firstAskedNanos;
     private volatile @Nullable Stall failure;
@@ -142,32 +139,38 @@ final class Fetcher implements AutoCloseable {
     }
 
     private void prove(Wire wire, List<Leader> latest) {
-        Map<Partition, Proof> proofs = new LinkedHashMap<>();
+        Map<Node, List<Proof.Claim>> claims = new HashMap<>();
         for (int number = 0; number < latest.size(); number++) {
             if (number == partitions.size()) {
                 partitions.add(new Partition(number));
             }
             Partition partition = partitions.get(number);
+            Leader leader = latest.get(number);
             if (partition.verdict instanceof Proof.Proved proved
-                    && !proved.leader().equals(latest.get(number))) {
-                partition.judge(new Proof.Unknown());
+                    && !proved.leader().equals(leader)) {
+                doubt(partition);
             }
             if (partition.verdict instanceof Proof.Unknown
                     && !partition.isAsked
-                    && proofs.size() < PROOFS_AT_ONCE
-                    && System.nanoTime() - partition.proveAtNanos >= 0) {
+                    && System.nanoTime() - proveAtNanos >= 0) {
                 dropUnpacker(partition);
-                proofs.put(partition, new Proof(wire, partition.name, partition.at, latest.get(number)));
+                claims.computeIfAbsent(leader.node(), _ -> new ArrayList<>())
+                        .add(new Proof.Claim(
+                                partition.name, partition.at, leader, verdict -> take(partition, verdict)));
             }
         }
-        proofs.forEach((partition, proof) -> {
-            Proof.Verdict verdict = proof.verdict();
-            if (verdict instanceof Proof.Proved proved && !proved.at().equals(partition.at)) {
-                add(partition, new Run(partition.name.partition(), List.of(), 1, proved.at(), null));
-            }
-            partition.judge(verdict);
-            onChange.run();
+        claims.forEach((node, those) -> {
+            new Proof(wire, node).judge(those);
+            proveAtNanos = System.nanoTime() + RETRY_NANOS;
         });
+    }
+
+    private void take(Partition partition, Proof.Verdict verdict) {
+        if (verdict instanceof Proof.Proved proved && !proved.at().equals(partition.at)) {
+            add(partition, new Run(partition.name.partition(), List.of(), 1, proved.at(), null));
+        }
+        partition.judge(verdict);
+        onChange.run();
     }
 
     /** Gives false if some partition has to wait for room. */
@@ -184,13 +187,12 @@ final class Fetcher implements AutoCloseable {
                         .add(partition);
             }
         }
-        long now = System.nanoTime();
         wanting.forEach((node, asking) -> {
             // A broker fills its answer in this order.
             Collections.rotate(asking, turn++);
-            fetches.put(node, new Fetch(wire.send(node, requestFor(asking)), asking, now));
+            fetches.put(node, new Fetch(wire.send(node, requestFor(asking)), asking));
             asking.forEach(partition -> partition.isAsked = true);
-            firstAskedNanos = firstAskedNanos == null ? Long.valueOf(now) : firstAskedNanos;
+            firstAskedNanos = Objects.requireNonNullElseGet(firstAskedNanos, System::nanoTime);
         });
         return hasRoom;
     }
@@ -220,7 +222,7 @@ final class Fetcher implements AutoCloseable {
             }
             fetches.remove(fetch.call.node);
             fetch.partitions.forEach(partition -> partition.isAsked = false);
-            List<PartitionData> answers = Proof.partitionsIn(fetch.call);
+            List<PartitionData> answers = Proof.partitionsIn(fetch.call.answer());
             for (PartitionData answer : answers) {
                 receive(fetch, partitions.get(answer.partitionIndex()), answer);
             }
@@ -241,8 +243,7 @@ final class Fetcher implements AutoCloseable {
         } else if (!Wire.isFine(answer.errorCode())) {
             doubt(partition);
         } else if (FetchResponse.recordsSize(answer) > 0) {
-            partition.unpacker =
-                    new Unpacker(partition.name.topicPartition(), partition.at, answer, fetch.askedNanos, buffers);
+            partition.unpacker = new Unpacker(partition.name.topicPartition(), partition.at, answer, buffers);
         }
     }
 

@@ -65,9 +65,9 @@ final class Holes {
     /**
      * What the table would lose by taking these runs, or null.
      *
-     * @param firstAskedNanos that of the table's first fetch if it had nothing before, which can't have a key without its delete
+     * @param empty where the table began, while it reads its topic for the first time. One fetch can't give it a key without its delete.
      */
-    Place.@Nullable Loss lossIn(List<Run> runs, Place place, @Nullable Long firstAskedNanos) throws Stall {
+    Place.@Nullable Loss lossIn(List<Run> runs, Place place, @Nullable Place empty) throws Stall {
         Cleaning cleaning = null;
         for (Run run : runs) {
             Run.Hole hole = run.hole();
@@ -83,7 +83,7 @@ final class Holes {
             }
             lastSeenNanos =
                     lastSeenNanos == null || hole.seenNanos() - lastSeenNanos > 0 ? hole.seenNanos() : lastSeenNanos;
-            if (firstAskedNanos != null && firstAskedNanos == hole.askedNanos()) {
+            if (empty != null && empty.of(run.partition()).next() == hole.fetchedFrom()) {
                 continue;
             }
             cleaning = cleaning != null

@@ -69,7 +69,7 @@ public record Place(
             Mark to = run.after();
             Cleaned latest = run.hole() == null
                     ? cleaned
-                    : new Cleaned(to.next(), run.hole().logEnd());
+                    : new Cleaned(run.hole().fetchedFrom(), run.hole().logEnd());
             return new Offset(
                             to.next(),
                             to.epoch(),
@@ -84,11 +84,11 @@ public record Place(
     /**
      * How far the cleaner has been at work.
      *
-     * @param holeEnd where the last hole ends
+     * @param keptFrom what was read from here on had outlasted the cleaning, so no later record of its key had been removed
      * @param upto a record before this offset may have replaced one that was never read
      */
     @Since(8)
-    public record Cleaned(long holeEnd, long upto) {}
+    public record Cleaned(long keptFrom, long upto) {}
 
     /**
      * More of when the table was last level with its topic.

@@ -19,11 +19,11 @@ record Run(
     /**
      * Offsets that the cleaner has emptied.
      *
-     * @param askedNanos when the fetch that showed it was sent
+     * @param fetchedFrom where the fetch that showed it began, which saw all its records at one time
      * @param seenNanos when its answer had come
      * @param logEnd whichever records have replaced the missing ones are before this offset
      */
-    record Hole(long from, long askedNanos, long seenNanos, long logEnd) {}
+    record Hole(long from, long fetchedFrom, long seenNanos, long logEnd) {}
 
     long bytes() {
         return (long) bytesEach * records.size();

@@ -32,7 +32,6 @@ final class TableStream implements AutoCloseable {
     private final Decoding decoding;
     private final Holes holes;
     private final Tallies tallies;
-    private final boolean beganEmpty;
     private volatile Place place;
 
     /** Null once the other tables wait for it. Until then, what it is to reach first, or {@link Cut#NONE} before the first reading. */
@@ -41,7 +40,11 @@ final class TableStream implements AutoCloseable {
     /** How many records it takes at once. That falls when their rows are too big together, and then rises again. */
     private long mostRecords = Integer.MAX_VALUE;
 
+    /** Where it began with no rows, until it has been level with a cut. */
+    private @Nullable Place empty;
+
     private boolean isWhole;
+    private int proved;
     private long progressAtNanos = System.nanoTime();
 
     TableStream(
@@ -63,7 +66,7 @@ final class TableStream implements AutoCloseable {
         this.holes = new Holes(spec, topic, () -> brokers.cleaningOf(topic.name()), link.host::tickMicros);
         this.tallies = link.tallies;
         this.place = place.loss() == null ? holes.takeUp(place) : place;
-        this.beganEmpty = this.place.levelAtMillis() == 0;
+        this.empty = this.place.levelAtMillis() == 0 ? place : null;
         this.isWhole = spec.table().copiedAt() != Upstream.COPYING;
         this.target = isWhole ? null : Cut.NONE;
     }
@@ -108,7 +111,9 @@ final class TableStream implements AutoCloseable {
     /** For how long it has lacked records of this cut, and got none. */
     long stuckNanos(Cut cut) {
         long now = System.nanoTime();
-        progressAtNanos = arrivals.hasFetched(cut) ? now : progressAtNanos;
+        int provedBefore = proved;
+        proved = arrivals.provedSoFar();
+        progressAtNanos = proved > provedBefore || arrivals.hasFetched(cut) ? now : progressAtNanos;
         return now - progressAtNanos;
     }
 
@@ -117,6 +122,7 @@ final class TableStream implements AutoCloseable {
         if (target == null) {
             isWhole |= !spoils(cut);
             place = holes.levelAt(place, cut.nanos());
+            empty = null;
         } else if (cut.endsOf(topic.name()).length > 0 && (target.ends().isEmpty() || isAt(target))) {
             boolean isNear = isAt(cut) || (!target.ends().isEmpty() && cut.nanos() - target.nanos() < NEAR_NANOS);
             target = isNear ? null : cut;
@@ -132,11 +138,11 @@ final class TableStream implements AutoCloseable {
         if (runs.isEmpty() || place.loss() != null) {
             return 0;
         }
-        Long firstAsked = beganEmpty ? fetcher.firstAskedNanos() : null;
+        Long firstAsked = fetcher.firstAskedNanos();
         if (firstAsked != null && place.levelAtMillis() == 0) {
             place = holes.levelAt(place, firstAsked);
         }
-        place = place.with(holes.lossIn(runs, place, firstAsked));
+        place = place.with(holes.lossIn(runs, place, empty));
         if (place.loss() != null) {
             return 0;
         }

@@ -34,7 +34,7 @@ final class Unpacker implements AutoCloseable {
     private static final int RUN_BYTES = 512 << 10;
 
     private final TopicPartition partition;
-    private final long askedNanos;
+    private final long fetchedFrom;
     private final long seenNanos = System.nanoTime();
     private final long logEnd;
     private final BufferSupplier buffers;
@@ -81,10 +81,10 @@ final class Unpacker implements AutoCloseable {
     }
 
     /** @param at where the fetch began */
-    Unpacker(TopicPartition partition, Mark at, PartitionData fetched, long askedNanos, BufferSupplier buffers) {
+    Unpacker(TopicPartition partition, Mark at, PartitionData fetched, BufferSupplier buffers) {
         this.partition = partition;
         this.at = at;
-        this.askedNanos = askedNanos;
+        this.fetchedFrom = at.next();
         this.logEnd = fetched.highWatermark();
         this.buffers = buffers;
         this.batches = FetchResponse.recordsOrFail(fetched).batches().iterator();
@@ -112,7 +112,7 @@ final class Unpacker implements AutoCloseable {
                         List.of(),
                         RECORD_BYTES,
                         at,
-                        new Run.Hole(next, askedNanos, seenNanos, logEnd));
+                        new Run.Hole(next, fetchedFrom, seenNanos, logEnd));
             } else if (offset > next) {
                 break;
             } else if (record == null) {

@@ -138,6 +138,10 @@ class RecordDecoderTest {
             timestamp | -9223372036832400000 |                                           | -infinity
             date      | 2146033979           | "name": "io.debezium.time.Date"           | infinity
             date      | -2147472691          |                                           | -infinity
+            timestamp | 9223372036854775807  | "name": "io.debezium.time.MicroTimestamp" | infinity
+            timestamp | -9223372036832400    | "name": "io.debezium.time.Timestamp"      | -infinity
+            timestamp | 9223372036825200     | "name": "io.debezium.time.MicroTimestamp" | 2262-04-11 23:47:16.8252
+            date      | -2147472692          | "name": "io.debezium.time.Date"           | infinity
             date      | 2932897              | "name": "io.debezium.time.Date"           | 10000-01-01
             date      | -719528              | "name": "io.debezium.time.Date"           | 0001-01-01 BC
             time      | 86400000000          | "name": "io.debezium.time.MicroTime"      | 24:00:00

@@ -107,6 +107,22 @@ class LossesTest {
         assertThat(lossAtHole(UPSERT, HOURLY, HOURLY, 2 * HOUR, 1000)).isNotNull();
     }
 
+    @Test
+    void aHoleInAPartitionsFirstFetchHidesNothingFromANewTable() throws Stall {
+        Cleaning atOnce = new Cleaning(true, 0);
+        Brokers.Topic topic = topic("a", 0, 9, atOnce);
+        Holes holes = new Holes(UPSERT, topic, () -> atOnce, OptionalLong::empty);
+        Place empty = Place.in(topic, false);
+        Place place =
+                holes.levelAt(empty, System.nanoTime() - Duration.ofSeconds(1).toNanos());
+        Run first = new Run(0, List.of(), 1, new Mark(5, 0, null), new Run.Hole(4, 0, System.nanoTime(), 9));
+        Run second = new Run(0, List.of(), 1, new Mark(5, 0, null), new Run.Hole(4, 3, System.nanoTime(), 9));
+
+        assertThat(holes.lossIn(List.of(first), place, empty)).isNull();
+        assertThat(holes.lossIn(List.of(second), place, empty)).isNotNull();
+        assertThat(empty.of(0).after(second).cleaned()).isEqualTo(new Place.Cleaned(3, 9));
+    }
+
     /** The hole is in a partition that has been added since. */
     private static @Nullable String lossAtHole(
             TableSpec spec, Cleaning before, Cleaning now, long unreadByWall, long unreadByTicks) throws Stall {
@@ -115,7 +131,7 @@ class LossesTest {
                 .numberedUpTo(5)
                 .levelAt(System.currentTimeMillis() - unreadByWall, new Place.Level(0L, before)));
         long nanos = System.nanoTime();
-        Run hole = new Run(1, List.of(), 1, new Mark(2, 0, null), new Run.Hole(0, nanos, nanos, 9));
+        Run hole = new Run(1, List.of(), 1, new Mark(2, 0, null), new Run.Hole(0, 0, nanos, 9));
         Place.Loss loss = holes.lossIn(List.of(hole), place, null);
         return loss == null ? null : loss.reason();
     }

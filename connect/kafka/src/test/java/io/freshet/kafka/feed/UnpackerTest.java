@@ -114,7 +114,7 @@ class UnpackerTest {
                 .setAbortedTransactions(aborted);
         List<Run> runs = new ArrayList<>();
         try (Unpacker unpacker = new Unpacker(
-                new TopicPartition("t", 0), new Mark(from, -1, null), fetched, 0, BufferSupplier.NO_CACHING)) {
+                new TopicPartition("t", 0), new Mark(from, -1, null), fetched, BufferSupplier.NO_CACHING)) {
             for (Run run = unpacker.next(); run != null; run = unpacker.next()) {
                 runs.add(run);
             }

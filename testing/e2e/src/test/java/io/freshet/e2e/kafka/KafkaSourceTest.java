@@ -2,6 +2,7 @@ package io.freshet.e2e.kafka;
 
 import static io.freshet.e2e.kafka.KafkaTrial.bytes;
 import static io.freshet.e2e.kafka.KafkaTrial.eventually;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.e2e.TestCluster;
@@ -30,7 +31,8 @@ class KafkaSourceTest {
 
     @BeforeAll
     static void start() throws SQLException {
-        broker = KafkaBroker.start("auto.create.topics.enable=false", "log.retention.ms=-1");
+        broker = KafkaBroker.start(
+                "auto.create.topics.enable=false", "log.retention.ms=-1", "log.cleaner.backoff.ms=200");
         trial = new KafkaTrial(TestCluster.start(List.of("orders")), broker.address());
         trial.createSource("gps", "");
     }
@@ -228,6 +230,30 @@ class KafkaSourceTest {
         trial.sql("CREATE TABLE gps.recent (n int) WITH (topic = 'recent', start = 'latest')");
         trial.send("recent", 1, null, "{'n': 2}");
         assertThat(trial.sql("TABLE gps.recent")).containsExactly("2");
+    }
+
+    @Test
+    void aTableThatStartsAtTheEndGoesOnPastCompactionWhateverTheEarlierTimestamps() throws Exception {
+        trial.createTopic(new NewTopic("dated", 1, (short) 1)
+                .configs(Map.of("cleanup.policy", "compact", "segment.ms", "1000", "min.cleanable.dirty.ratio", "0")));
+        trial.send(new ProducerRecord<>("dated", 0, 9000L, bytes("0"), bytes("{}")));
+        trial.send(new ProducerRecord<>("dated", 0, 10L, bytes("1"), bytes("{'n': 1}")));
+        trial.createSource("dating", "");
+        trial.sql("CREATE TABLE dating.t (id int PRIMARY KEY, n int) WITH (topic = 'dated', start = 'latest')");
+        trial.send(new ProducerRecord<>("dated", 0, 20L, bytes("1"), bytes("{'n': 2}")));
+        assertThat(trial.sql("TABLE dating.t")).containsExactly("1|2");
+
+        List.of("capture-1", "capture-2", "capture-3").forEach(trial.cluster::kill);
+        trial.send(new ProducerRecord<>("dated", 0, 30L, bytes("1"), bytes("{'n': 3}")));
+        trial.send(new ProducerRecord<>("dated", 0, 99_000L, bytes("2"), bytes("{'n': 4}")));
+        eventually(() -> assertThat(Files.readString(broker.firstSegmentOf("dated", 0), ISO_8859_1))
+                .doesNotContain("{\"n\": 2}"));
+        trial.cluster.freshet("up").succeeded();
+        trial.awaitState("dating", "streaming", "");
+        eventually(() -> assertThat(trial.sql("SET statement_timeout = '5s'", "TABLE dating.t"))
+                .containsExactlyInAnyOrder("1|3", "2|4"));
+        trial.sql("DROP SOURCE dating CASCADE");
+        trial.awaitState("gps", "streaming", "");
     }
 
     @Test

@@ -79,7 +79,7 @@ final class Stamps {
     }
 
     private boolean mayLackEarlierPut(@Nullable Slice stored) {
-        return stamp.word(UNBROKEN_FROM) > 0
+        return stamp.word(UNBROKEN_FROM) != StampedEdits.UNBROKEN
                 && (stored == null
                         || last.word(LANE) != stamp.word(LANE)
                         || last.columns() <= OFFSET
@@ -95,7 +95,7 @@ final class Stamps {
         for (int place = 0; place < values.columns(); place++) {
             boolean isLeftOut = Edits.isUnchanged(values.data(), values.start(place));
             if (inherited.getOrDefault(place, Long.MAX_VALUE) > stamp.word(TIME)
-                    || (isLeftOut && stamp.word(UNBROKEN_FROM) == 0)) {
+                    || (isLeftOut && stamp.word(UNBROKEN_FROM) == StampedEdits.UNBROKEN)) {
                 Edits.addUnchanged(supplied);
                 continue;
             }

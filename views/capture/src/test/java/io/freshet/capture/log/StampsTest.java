@@ -42,7 +42,7 @@ class StampsTest {
                 boolean isWhole = time == 0 || random.nextInt(3) == 0;
                 latest = isWhole ? "at " + time : latest;
                 int lane = random.nextInt(lanes.size());
-                lanes.get(lane).add(new Put(lane, time, isWhole ? latest : null, 0));
+                lanes.get(lane).add(new Put(lane, time, isWhole ? latest : null, StampedEdits.UNBROKEN));
             }
             List<Put> read = new ArrayList<>();
             while (read.size() < 6) {
@@ -57,11 +57,15 @@ class StampsTest {
 
     @Test
     void aValueFailsIfAPutThatWasNeverReadMayHaveChangedIt() {
-        Put first = new Put(0, 1, "first", 0);
-        assertThat(notesAfter(List.of(first, new Put(0, 5, null, 3)))).isEqualTo(FAILED);
-        assertThat(notesAfter(List.of(first, new Put(0, 5, null, 3), new Put(0, 6, null, 0))))
+        assertThat(notesAfter(List.of(new Put(0, 1, "kept", StampedEdits.UNBROKEN), new Put(0, 5, null, 0))))
+                .isEqualTo("kept");
+        assertThat(notesAfter(List.of(new Put(0, 1, "moved", StampedEdits.UNBROKEN), new Put(1, 5, null, 0))))
                 .isEqualTo(FAILED);
-        assertThat(notesAfter(List.of(first, new Put(1, 9, null, 0), new Put(0, 5, null, 3))))
+        Put first = new Put(0, 1, "first", StampedEdits.UNBROKEN);
+        assertThat(notesAfter(List.of(first, new Put(0, 5, null, 3)))).isEqualTo(FAILED);
+        assertThat(notesAfter(List.of(first, new Put(0, 5, null, 3), new Put(0, 6, null, StampedEdits.UNBROKEN))))
+                .isEqualTo(FAILED);
+        assertThat(notesAfter(List.of(first, new Put(1, 9, null, StampedEdits.UNBROKEN), new Put(0, 5, null, 3))))
                 .isEqualTo(FAILED);
         assertThat(notesAfter(List.of(first, new Put(0, 4, "second", 3), new Put(0, 5, null, 3))))
                 .isEqualTo("second");
