@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param formats the formats in which it wants them
  * @param last whether the end of the query, or a Sync, is known to come next
  * @param prepared whether its client has fixed the types. Otherwise the parameters stand for a query's literals.
+ * @param written the query with those literals, if it has any
  */
 record Invocation(
         CachedStatement statement,
@@ -24,7 +25,19 @@ record Invocation(
         @Nullable List<ColumnDef> promised,
         Formats formats,
         boolean last,
-        boolean prepared) {
+        boolean prepared,
+        @Nullable String written) {
+    Invocation(
+            CachedStatement statement,
+            List<SqlType> types,
+            List<Datum> parameters,
+            @Nullable List<ColumnDef> promised,
+            Formats formats,
+            boolean last,
+            boolean prepared) {
+        this(statement, types, parameters, promised, formats, last, prepared, null);
+    }
+
     Invocation of(CachedStatement other, List<SqlType> declared) {
         return new Invocation(other, declared, parameters, promised, formats, last, prepared);
     }

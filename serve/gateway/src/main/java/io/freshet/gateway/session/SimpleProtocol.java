@@ -84,8 +84,8 @@ final class SimpleProtocol {
                                 values.add(ValueType.of(types.get(i).inZone(session.settings.zone()))
                                         .parse(template.values().get(i)));
                             }
-                            return CompletableFuture.completedFuture(List.of(
-                                    new Invocation(parsed.getFirst(), types, values, null, Formats.TEXT, true, false)));
+                            return CompletableFuture.completedFuture(List.of(new Invocation(
+                                    parsed.getFirst(), types, values, null, Formats.TEXT, true, false, text)));
                         }));
     }
 

@@ -113,6 +113,17 @@ final class StatementRunner {
     private CompletableFuture<Result> planAndRun(Job job, Invocation invocation) {
         session.transactions.checkQueuedWrites();
         return names.plan(job, invocation.statement()).thenCompose(planned -> {
+            String written = invocation.written();
+            if (written != null && !planned.shape().parameters().equals(invocation.types())) {
+                // A column has changed its type since its literals were read, and its client has prepared nothing.
+                return session.server
+                        .statements()
+                        .parse(job, written, List.of(), session.settings.zone())
+                        .thenCompose(parsed -> planAndRun(
+                                job,
+                                new Invocation(
+                                        parsed.getFirst(), List.of(), List.of(), null, Formats.TEXT, true, false)));
+            }
             List<SqlType> types = invocation.prepared()
                     ? planned.shape().declarationFor(invocation.types()).orElse(null)
                     : null;
