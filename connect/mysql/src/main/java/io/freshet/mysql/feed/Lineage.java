@@ -54,8 +54,7 @@ record Lineage(Sighting server, PastLog log) {
             String start = session.value("""
                     SELECT UNIX_TIMESTAMP() - CAST(VARIABLE_VALUE AS SIGNED) FROM performance_schema.global_status
                     WHERE VARIABLE_NAME = 'Uptime'""");
-            return new Place.Run(
-                    server.uuid(), Long.parseLong(start), server.settings().isDurable());
+            return new Place.Run(server.uuid(), Long.parseLong(start), server.isDurable());
         }
     }
 

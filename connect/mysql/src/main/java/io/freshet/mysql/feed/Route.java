@@ -170,7 +170,7 @@ final class Route {
         if (!now.continues(primary) || reading == null) {
             throw Stall.movingOn("a server has been out of sight, or another is the primary");
         }
-        if (!now.settings().isLike(primary.settings())) {
+        if (!now.settings().isLike(primary.settings()) || now.isDurable() != primary.isDurable()) {
             throw Stall.movingOn("the settings of " + primary + " have changed");
         }
         // An operator can declare transactions purged that no log has ever had.
@@ -186,7 +186,7 @@ final class Route {
         return now;
     }
 
-    /** Throws if a replica keeps up, and the one that is read is none or doesn't. The survey has passed {@link #require}. */
+    /** Throws if another server would be better to read. The survey has passed {@link #require}. */
     void requireBest(Survey survey, Sighting now, Gtids taken) throws Stall {
         if (System.nanoTime() - earlierNanos < PROBATION.toNanos()) {
             return;
@@ -199,6 +199,12 @@ final class Route {
                 .orElse(null);
         if (better != null) {
             throw Stall.movingOn(better + " can take over");
+        }
+        // A former primary that has only been made read-only would be waited for in vain.
+        if (!isDirect()
+                && !earlier.isEmpty()
+                && survey.after(read).filter(keepsUp.or(Sighting::isFed)).isEmpty()) {
+            throw leave("is behind, and does not replicate", PROBATION);
         }
         earlier = now.executed();
         earlierNanos = System.nanoTime();

@@ -16,7 +16,6 @@ import java.util.stream.Stream;
  * @param logsCascades whether its log has the rows that foreign keys change
  * @param logsAll false if it commits what no log will ever have
  * @param foldsNames whether it keeps and logs tables' names in lower case
- * @param isDurable whether InnoDB keeps through a crash all that the log does
  * @param group the series in which its replication group commits, or empty
  */
 public record Settings(
@@ -25,7 +24,7 @@ public record Settings(
         List<String> asReplica,
         boolean logsCascades,
         boolean logsAll,
-        boolean isDurable,
+
         boolean foldsNames,
         String group,
         Channels channels) {
@@ -61,12 +60,11 @@ public record Settings(
 
     private static final String NAME_CASE = "lower_case_table_names";
     private static final String NATIVE_KEYS = "innodb_native_foreign_keys";
-    private static final String SYNCS = "innodb_flush_log_at_trx_commit";
     private static final String GROUP = "group_replication_group_name";
 
     public static Settings of(Session session) throws IOException {
         String names = Stream.concat(
-                        Stream.of("version", NATIVE_KEYS, NAME_CASE, SYNCS, GROUP),
+                        Stream.of("version", NATIVE_KEYS, NAME_CASE, GROUP),
                         Stream.concat(OF_ALL.stream(), OF_REPLICAS.stream()).map(Need::name))
                 .collect(Collectors.joining("', '", "('", "')"));
         Map<String, String> values = session.rows("SHOW GLOBAL VARIABLES WHERE Variable_name IN " + names).stream()
@@ -79,7 +77,6 @@ public record Settings(
                     List.of(),
                     false,
                     true,
-                    false,
                     false,
                     "",
                     Channels.NONE);
@@ -119,7 +116,6 @@ public record Settings(
                 asReplica,
                 "OFF".equals(values.get(NATIVE_KEYS)),
                 logsAll,
-                "1".equals(values.get(SYNCS)),
                 "1".equals(values.get(NAME_CASE)),
                 values.getOrDefault(GROUP, ""),
                 channels);
@@ -137,9 +133,7 @@ public record Settings(
 
     /** Whether a stream that began under the other may go on. */
     public boolean isLike(Settings other) {
-        return objections.equals(other.objections)
-                && logsCascades == other.logsCascades
-                && isDurable == other.isDurable;
+        return objections.equals(other.objections) && logsCascades == other.logsCascades;
     }
 
     /** A setting that the server lacks has been fixed at the value that is needed. */

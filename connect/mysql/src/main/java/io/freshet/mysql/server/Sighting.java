@@ -8,6 +8,7 @@ import java.util.List;
 /**
  * What one server said of itself.
  *
+ * @param isDurable whether InnoDB keeps through a crash all that the log does
  * @param known what it has executed, and what it is committing or applying
  * @param purged what its log no longer has
  * @param channels as of now if it is read-only, and otherwise as of its settings
@@ -18,6 +19,7 @@ public record Sighting(
         ServerUrl server,
         String uuid,
         boolean writable,
+        boolean isDurable,
         Gtids executed,
         Gtids known,
         Gtids purged,
@@ -30,7 +32,8 @@ public record Sighting(
         long askedAt = System.nanoTime();
         Gtids owned = session.owned();
         List<String> said = session.rows(
-                        "SELECT @@server_uuid, @@global.read_only, @@global.gtid_executed, @@global.gtid_purged")
+                        "SELECT @@server_uuid, @@global.read_only, @@global.gtid_executed, @@global.gtid_purged,"
+                                + " @@global.innodb_flush_log_at_trx_commit")
                 .getFirst();
         Gtids executed = Gtids.parse(said.get(2));
         boolean writable = said.get(1).equals("0");
@@ -38,6 +41,7 @@ public record Sighting(
                 server,
                 said.get(0),
                 writable,
+                said.get(4).equals("1"),
                 executed,
                 executed.union(owned),
                 Gtids.parse(said.get(3)),
@@ -50,6 +54,11 @@ public record Sighting(
     /** Those of a set that it can have committed first. */
     public Gtids own(Gtids set) {
         return settings.own(set, uuid);
+    }
+
+    /** Whether it gets another server's commits, or is trying to. */
+    public boolean isFed() {
+        return channels.running() || !settings.group().isEmpty();
     }
 
     /** Whether it is this server, with no break in between. */

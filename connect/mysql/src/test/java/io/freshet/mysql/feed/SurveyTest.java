@@ -91,10 +91,11 @@ class SurveyTest {
                 new ServerUrl(uuid, 3306, "shop", "freshet", "", Map.of()),
                 uuid,
                 true,
+                true,
                 Gtids.parse(executed),
                 Gtids.parse(executed),
                 Gtids.NONE,
-                new Settings(true, List.of(), List.of(), true, true, true, false, GROUP, channels),
+                new Settings(true, List.of(), List.of(), true, true, false, GROUP, channels),
                 channels,
                 0,
                 0);
