@@ -39,9 +39,19 @@ None of these was timed: the machine was shared.
 ## Wrong guesses
 
 - That a replica which skipped one transaction is still good for later ones, since row images are whole. An update that sets a row to what the replica already has is not logged there. So one that fails its comparison is not read again.
+- That a read-only server with all that was taken is a replica. After a switchover that is the old primary, and views waited for it for good. One that neither receives nor keeps up is now left.
 - That a restored catalog can be told from a new source's by its revision. Both have none.
 
 ## What is left
 
 A promoted replica whose rows differed before the last snapshot, or that filtered only part of a transaction, leaves the old primary's rows in Freshet. Its log is as a sound replica's would be, so only a copy can tell.
 `testing/bugs/wrong/promoted-mysql-replica-that-had-drifted-goes-unnoticed.py` shows it.
+
+A primary whose syncs are switched off with `SET GLOBAL` while Freshet isn't looking, and which then crashes, comes back looking like one that always synced. We met it by a mistake in our test: under `--no-defaults` a server
+ignores what `SET PERSIST` wrote, which also explains [the replica that lost its `read_only`](mysql-source.md#a-replica-that-takes-writes). The setting is now read with each sighting.
+`testing/bugs/wrong/mysql-that-stops-syncing-unseen-and-crashes-keeps-lost-rows.py` shows what remains.
+
+## The seeded test
+
+`MysqlMishapsTest` draws keys, collations, topologies, spellings of DDL and one mishap, and compares every row after each step. On `24d312d2` its first ten seeds all failed, seven by wrong rows and three by stalls, and so did
+each mishap alone. With the fixes its first twelve pass.

@@ -141,6 +141,14 @@ public final class MysqlServer implements AutoCloseable {
         }
     }
 
+    public void shutDown() {
+        Process running = process;
+        if (running != null) {
+            running.destroy();
+            running.onExit().join();
+        }
+    }
+
     /** Copies its folder, with a stop. The task that it gives puts the copy back, once. */
     public Runnable backUp() {
         Path data = folder.resolve("data");

@@ -4,8 +4,12 @@ import static io.freshet.e2e.mysql.Shop.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.bench.wire.Endpoint;
 import io.freshet.e2e.TestCluster;
 import io.freshet.servers.MysqlServer;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -87,6 +91,24 @@ class MysqlTablesTest {
             shop.write("SET sql_log_bin = 0; ALTER TABLE t MODIFY state enum('moving', 'idle')");
             shop.write("ANALYZE TABLE t", "INSERT INTO t VALUES (2, 'idle')");
             shop.assertSame("SELECT id, state FROM $.t");
+        }
+    }
+
+    @Test
+    void aQueryThatWasNeverPreparedOutlivesANewLabel() throws SQLException {
+        Endpoint gateway = Shop.freshet().gateway(1);
+        try (Shop shop = new Shop("labelled", servers.first());
+                Connection session = DriverManager.getConnection(
+                        "jdbc:postgresql://" + gateway + "/freshet?preferQueryMode=simple",
+                        gateway.user(),
+                        gateway.password())) {
+            shop.write("CREATE TABLE t (id int PRIMARY KEY, state enum('idle')); INSERT INTO t VALUES (1, 'idle')");
+            shop.follow().assertSame("SELECT id FROM $.t");
+            for (String labels : List.of("'idle', 'a'", "'idle', 'a', 'b'", "'c', 'idle'")) {
+                shop.write("ALTER TABLE t MODIFY state enum(" + labels + ")");
+                assertThat(Shop.rows(session, "SELECT id FROM labelled.t WHERE state = 'idle'"))
+                        .containsExactly("1");
+            }
         }
     }
 

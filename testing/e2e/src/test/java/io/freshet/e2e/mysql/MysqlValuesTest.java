@@ -41,6 +41,7 @@ class MysqlValuesTest {
             float | 16777216.1234567 | 1.6777216e+07
             float(5,2) | 1.1 | 1.1
             double | 0.1e0 + 0.2e0 | 0.30000000000000004
+            set('', 'cold', 'bulk') | 7 | cold,bulk
             year | 2155 | 2155
             year | 0 | 0
             date | '1000-02-28' | 1000-02-28

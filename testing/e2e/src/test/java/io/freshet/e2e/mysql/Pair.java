@@ -22,7 +22,7 @@ record Pair(MysqlServer first, MysqlServer second) implements AutoCloseable {
             server.start();
             server.rows(
                     "STOP REPLICA; RESET REPLICA ALL; CHANGE REPLICATION FILTER REPLICATE_IGNORE_TABLE = ()",
-                    "RESET PERSIST; SET GLOBAL read_only = OFF, GLOBAL rpl_semi_sync_source_enabled = OFF",
+                    "SET GLOBAL read_only = OFF, GLOBAL rpl_semi_sync_source_enabled = OFF",
                     "SET GLOBAL innodb_flush_log_at_trx_commit = 1, GLOBAL binlog_transaction_compression = OFF",
                     "SET sql_log_bin = 0; ALTER USER freshet ACCOUNT UNLOCK",
                     "DROP DATABASE IF EXISTS shop; DROP DATABASE IF EXISTS other; RESET BINARY LOGS AND GTIDS");

@@ -1,0 +1,109 @@
+"""A replica whose rows differed before the source was made is promoted, and Freshet keeps the old primary's rows.
+
+Promise: "A promotion or a restore has erased or skipped a commit that Freshet had taken: Stops, and says so" (P295).
+Steps: the replica skips a DELETE, with an empty transaction under its GTID. Only then is the source made, on the primary. The replica is
+  promoted. The control skips nothing.
+Expected: the source stops, or has the new primary's rows.
+Got: it says "streaming", and lacks the row that the new primary has.
+Cause: Freshet compares the transactions since its last snapshot, and those are the same. Only a copy could tell.
+"""
+
+import os
+import subprocess
+
+from harness import PORT, SCRATCH, Cluster, _cleanups, attempt, until, verdict
+from mysqls import Session
+
+
+class Server:
+    """One of several. The first has Freshet's user, and the others replicate it."""
+
+    def __init__(self, number, *options, source=None, version=8):
+        self.port, self.dir = PORT + 1040 + number, SCRATCH / f"mysql-{number}"
+        self.url = f"mysql://freshet:secret@127.0.0.1:{self.port}/shop?sslmode=verify-ca&sslrootcert={self.dir}/ca.pem"
+        self.command = [
+            os.environ[f"FRESHET_MYSQLD_{version}"],
+            "--no-defaults",
+            "--user=root",
+            f"--datadir={self.dir}",
+        ]
+        subprocess.run([*self.command, "--initialize-insecure"], check=True, capture_output=True)
+        self.command += f"--bind-address=127.0.0.1 --port={self.port} --server-id={self.port} --socket=".split()
+        self.command += ["--mysqlx=OFF", "--gtid-mode=ON", "--enforce-gtid-consistency=ON", *options]
+        self.start()
+        if source:
+            self.rows(
+                "SET PERSIST read_only = ON",
+                f"CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = {source.port}, SOURCE_USER = 'root',"
+                " SOURCE_AUTO_POSITION = 1",
+                "START REPLICA",
+            )
+        else:
+            self.rows(
+                "CREATE DATABASE shop",
+                "CREATE USER freshet IDENTIFIED BY 'secret'",
+                "GRANT REPLICATION SLAVE, REPLICATION CLIENT ON *.* TO freshet",
+                "GRANT SELECT ON shop.* TO freshet",
+            )
+
+    def start(self):
+        self.process = subprocess.Popen(self.command, stderr=subprocess.DEVNULL)
+        _cleanups.append(self.process.kill)
+        assert until(lambda: self.try_rows("SELECT 1"), 120), "MySQL did not start"
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
+
+    def rows(self, *statements):
+        return Session(self.port).rows(*statements)
+
+    def try_rows(self, *statements):
+        try:
+            return self.rows(*statements)
+        except OSError:
+            return None
+
+    def catch_up(self, other):
+        ((executed,),) = other.rows("SELECT @@global.gtid_executed")
+        assert self.rows(f"SELECT WAIT_FOR_EXECUTED_GTID_SET('{executed}', 60)") == [("0",)], "it did not catch up"
+
+
+first = Server(0)
+second = Server(1, source=first)
+db = Cluster("--sources", "").connect(options="-c statement_timeout=10s", prepare_threshold=None)
+
+
+def is_right_after_promotion(name, old, new, skips):
+    rows, state = (
+        f"SELECT id::text FROM {name}.{name} ORDER BY 1",
+        f"SELECT state FROM freshet.sources WHERE name = '{name}'",
+    )
+    old.rows(f"CREATE TABLE shop.{name} (id int PRIMARY KEY)", f"INSERT INTO shop.{name} VALUES (1), (2)")
+    new.catch_up(old)
+    new.rows("STOP REPLICA")
+    ((before,),) = old.rows("SELECT @@global.gtid_executed")
+    ((delete,),) = old.rows(
+        f"DELETE FROM shop.{name} WHERE id = 1", f"SELECT GTID_SUBTRACT(@@global.gtid_executed, '{before}')"
+    )
+    if skips:
+        new.rows(f"SET gtid_next = '{delete}'", "BEGIN", "COMMIT")
+    new.rows("START REPLICA")
+    old.rows(f"INSERT INTO shop.{name} VALUES (3)")
+    new.catch_up(old)
+    db.execute(f"CREATE SOURCE {name} FROM MYSQL (primary '{old.url}', replicas '{new.url}')")
+    assert until(lambda: attempt(db, rows) == [("2",), ("3",)], 60)
+    old.rows("SET PERSIST read_only = ON")
+    new.rows("STOP REPLICA", "RESET REPLICA ALL", "SET PERSIST read_only = OFF", f"INSERT INTO shop.{name} VALUES (4)")
+    return until(
+        lambda: attempt(db, rows) == new.rows(f"TABLE shop.{name}") or attempt(db, state) == [("stopped",)], 15
+    )
+
+
+assert is_right_after_promotion("control", first, second, skips=False), "the control differs"
+first.rows(
+    f"CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = {second.port}, SOURCE_USER = 'root', SOURCE_AUTO_POSITION = 1",
+    "START REPLICA",
+)
+right = is_right_after_promotion("drifted", second, first, skips=True)
+verdict(right, f"Freshet has {attempt(db, 'TABLE drifted.drifted')}, and MySQL {first.rows('TABLE shop.drifted')}")
