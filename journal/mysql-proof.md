@@ -47,6 +47,10 @@ None of these was timed: the machine was shared.
 A promoted replica whose rows differed before the last snapshot, or that filtered only part of a transaction, leaves the old primary's rows in Freshet. Its log is as a sound replica's would be, so only a copy can tell.
 `testing/bugs/wrong/promoted-mysql-replica-that-had-drifted-goes-unnoticed.py` shows it.
 
+The same replica can lose a row without any promotion, if it is the one whose log is read: it doesn't log an update that leaves its row as it was. Release 0.5.0 copied that replica's wrong rows from the start instead.
+`testing/bugs/lost/mysql-replica-that-once-skipped-logs-half-a-statement.py` shows it. The missing row leaves no trace there, so the only sound fix that we see is to read the primary's log always, and list replicas only for failover.
+Searching a replica's old log for skips would miss those that are purged. Neither has been built.
+
 A primary whose syncs are switched off with `SET GLOBAL` while Freshet isn't looking, and which then crashes, comes back looking like one that always synced. We met it by a mistake in our test: under `--no-defaults` a server
 ignores what `SET PERSIST` wrote, which also explains [the replica that lost its `read_only`](mysql-source.md#a-replica-that-takes-writes). The setting is now read with each sighting.
 `testing/bugs/wrong/mysql-that-stops-syncing-unseen-and-crashes-keeps-lost-rows.py` shows what remains.
