@@ -11,10 +11,6 @@ final class Tokens {
     /** No statement that names tables needs more. An insert may have millions. */
     private static final int MOST = 100_000;
 
-    private static final String FORM = """
-            (?<skipped>\\s++|/\\*(?!!).*?\\*/|(?:\\#|--(?=[\\x00-\\x20\\x7F]|\\z))[^\\n]*+)
-            |(?<opening>/\\*!(?:\\d{6}(?=\\s)|\\d{5})?)
-            |(?<name>`(?:[^`]++|``)*+`|%s)|(?<string>%s)|[\\w$\\x{80}-\\x{10FFFF}]++|.""";
     private static final String PLAIN = "Q(?:[^Q]++|QQ)*+Q";
     private static final String ESCAPED = "Q(?:[^Q\\\\]++|\\\\.|QQ)*+Q";
 
@@ -28,7 +24,10 @@ final class Tokens {
 
         Quoting(String inDouble, String inSingle) {
             this.pattern = Pattern.compile(
-                    FORM.formatted(inDouble.replace('Q', '"'), inSingle.replace('Q', '\'')),
+                    """
+            (?<skipped>\\s++|/\\*(?!!).*?\\*/|(?:\\#|--(?=[\\x00-\\x20\\x7F]|\\z))[^\\n]*+)
+            |(?<opening>/\\*!(?:\\d{6}(?=\\s)|\\d{5})?)
+            |(?<name>`(?:[^`]++|``)*+`|%s)|(?<string>%s)|[\\w$\\x{80}-\\x{10FFFF}]++|.""".formatted(inDouble.replace('Q', '"'), inSingle.replace('Q', '\'')),
                     Pattern.DOTALL | Pattern.COMMENTS);
         }
     }

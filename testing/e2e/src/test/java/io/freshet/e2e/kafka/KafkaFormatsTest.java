@@ -93,12 +93,15 @@ class KafkaFormatsTest {
 
     @Test
     void takesASchemaWhateverItsNamesAndGoesOnAfterOneThatCannotBeParsed() throws Exception {
-        String schema =
-                "{'type': 'record', 'name': 'r', 'namespace': 'lumen-eu', 'fields': [{'name': 'n', 'type': %s}]}";
+
         Map.of(20, "'double', 'default': ''", 21, "'int'")
                 .forEach((id, type) -> registry.answers.put(
                         "/schemas/ids/" + id,
-                        () -> Map.of("schema", schema.formatted(type).replace('\'', '"'))));
+                        () -> Map.of(
+                                "schema",
+                                "{'type': 'record', 'name': 'r', 'namespace': 'lumen-eu', 'fields': [{'name': 'n', 'type': %s}]}"
+                                        .formatted(type)
+                                        .replace('\'', '"'))));
         trial.createTopic("named", 1);
         trial.send(new ProducerRecord<>("named", new byte[] {0, 0, 0, 0, 20, 14}));
         trial.send(new ProducerRecord<>("named", new byte[] {0, 0, 0, 0, 21, 14}));

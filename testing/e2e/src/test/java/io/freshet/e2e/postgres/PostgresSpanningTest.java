@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -203,7 +204,7 @@ class PostgresSpanningTest {
         Case dealt = new Case(
                 ddl,
                 shapes.get(random.nextInt(shapes.size())),
-                "s" + ddl.ordinal(),
+                "s_" + ddl.name().toLowerCase(Locale.ROOT),
                 random.nextInt(3) == 0,
                 source.connect(source.primary));
         source.write(

@@ -131,7 +131,7 @@ class DdlAndWritesSimulationTest {
         }
         succeed(one, "ROLLBACK");
         succeed(one, "ALTER TABLE a.old ADD z int DEFAULT 100");
-        sim.runFor(ofMillis(2000));
+        sim.runFor(ofSeconds(2));
 
         succeed(one, "UPDATE a.old SET x = 1 WHERE z > 5");
         assertThat(succeed(one, "SELECT count(*) FROM a.old WHERE x = 1")).isEqualTo("5000");
