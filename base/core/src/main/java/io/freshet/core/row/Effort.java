@@ -29,7 +29,16 @@ public final class Effort {
         }
     }
 
-    private long stepsLeft = LIGHT_STEPS;
+    private long stepsLeft;
+
+    public Effort() {
+        this(1);
+    }
+
+    /** For work that can't leave its loop, and so may take as much as so many turns. */
+    public Effort(int turns) {
+        stepsLeft = turns * LIGHT_STEPS;
+    }
 
     /** Gathers the steps of one computation. What is too little to be spent is free, as ordinary rows should be. */
     public static final class Tab {

@@ -2,7 +2,10 @@ package io.freshet.source.expiry;
 
 import io.freshet.catalog.ExpiryRule;
 import io.freshet.core.SqlError;
+import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.core.row.Allowance;
+import io.freshet.core.row.Effort;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.row.Vector;
@@ -19,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds rows that expire to the totals of one rollup. */
@@ -27,6 +31,24 @@ final class Folding {
     private static final SqlError BEFORE_NULL = new SqlError(SqlState.DATA_EXCEPTION, "");
 
     private static final int MOST_ROW_BYTES = 1 << 20;
+
+    /** With a row of the greatest size, a step still fits in one entry of the log. */
+    private static final int MOST_STEP_BYTES = 16 << 20;
+
+    /** It computes on the leader's loop. A step that takes more is split. */
+    private static final int USUAL_TURNS = 16;
+
+    /** A step that can't be split may hold the loop for nearly as long as followers bear. */
+    private static final int MOST_TURNS = 128;
+
+    /** A step must be tried with fewer rows. */
+    static final class TooMuch extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        private TooMuch() {
+            super(null, null, false, false);
+        }
+    }
 
     private final TableDef table;
     private final Evaluator where;
@@ -50,48 +72,109 @@ final class Folding {
         this.keys = KeyEncoder.ofPrimaryKey(table);
     }
 
-    /** Adds the changes for all rows but the {@code failed}. If it has to add to those, the changes are void. */
-    void fold(Vector[] columns, int count, BitSet failed, Database database, RowBuilder changes) {
-        Vector counts = where.evaluate(columns, count);
-        List<Vector> given =
-                values.stream().map(value -> value.evaluate(columns, count)).toList();
-        Map<Slice, Group> groups = new LinkedHashMap<>();
-        for (int at = failed.nextClearBit(0); at < count; at = failed.nextClearBit(at + 1)) {
-            if (counts.isError(at) || (Evaluator.isTrue(counts, at) && !add(given, at, groups, database))) {
-                failed.set(at);
-            }
-        }
-        groups.forEach((key, group) -> {
-            Slice total = Slice.of(Datum.toRow(group.totals));
-            if (!total.equals(group.stored)) {
-                Changes.append(changes, table.id(), key, group.stored, total);
-            }
-        });
+    /** Its changes are for all rows but the {@code failed}. If it has to add to those, they are void. */
+    Step begin(Database database, BitSet failed, RowBuilder changes) {
+        return new Step(database, failed, changes);
     }
 
-    private boolean add(List<Vector> given, int at, Map<Slice, Group> groups, Database database) {
-        row.clear();
-        for (Vector column : given) {
-            if (column.isError(at)) {
+    /** The totals that one commit changes. */
+    final class Step {
+        private final Database database;
+        private final BitSet failed;
+        private final RowBuilder changes;
+        private final Map<Slice, Group> groups = new LinkedHashMap<>();
+        private long bytes;
+
+        private Step(Database database, BitSet failed, RowBuilder changes) {
+            this.database = database;
+            this.failed = failed;
+            this.changes = changes;
+            this.bytes = changes.length();
+        }
+
+        /** @throws TooMuch if these rows together pass a limit */
+        void addAll(Vector[] columns, int count) {
+            if (!tryToAdd(columns, 0, count, new Effort(USUAL_TURNS))) {
+                throw new TooMuch();
+            }
+        }
+
+        /** A row that passes a limit fails. */
+        void addEach(Vector[] columns, int count) {
+            Effort effort = new Effort(MOST_TURNS);
+            for (int at = failed.nextClearBit(0); at < count; at = failed.nextClearBit(at + 1)) {
+                int only = at;
+                if (!tryToAdd(
+                        Stream.of(columns).map(column -> column.repeat(only, 1)).toArray(Vector[]::new),
+                        at,
+                        1,
+                        effort)) {
+                    failed.set(at);
+                }
+            }
+        }
+
+        void end() {
+            groups.forEach((key, group) -> {
+                Slice total = Slice.of(Datum.toRow(group.totals));
+                if (!total.equals(group.stored)) {
+                    Changes.append(changes, table.id(), key, group.stored, total);
+                }
+            });
+        }
+
+        /** Nothing that a user's expression throws may stop the node, since it would stop each voter in turn. */
+        private boolean tryToAdd(Vector[] columns, int first, int count, Effort effort) {
+            try {
+                return effort.ifLight(() -> Allowance.within(() -> add(columns, first, count)))
+                        .orElse(false);
+            } catch (SqlException | StackOverflowError _) {
                 return false;
             }
-            row.add(column, at);
         }
-        if (row.length() > MOST_ROW_BYTES) {
-            return false;
-        }
-        Slice key = keyOf(Slice.of(row));
-        Group group = groups.get(key);
-        if (group == null) {
-            Slice stored = database.table(table.id()).get(key);
-            group = new Group(
-                    stored, new ArrayList<>(Datum.fromRow(stored == null ? row.toBytes() : stored.toBytes())));
-            groups.put(key.copy(), group);
-            if (stored == null) {
-                return true;
+
+        /** Whether there was room for them. */
+        private boolean add(Vector[] columns, int first, int count) {
+            Vector counts = where.evaluate(columns, count);
+            List<Vector> given =
+                    values.stream().map(value -> value.evaluate(columns, count)).toList();
+            for (int at = 0; at < count && bytes <= MOST_STEP_BYTES; at++) {
+                if (!failed.get(first + at)
+                        && (counts.isError(at) || (Evaluator.isTrue(counts, at) && !add(given, at)))) {
+                    failed.set(first + at);
+                }
             }
+            return bytes <= MOST_STEP_BYTES;
         }
-        return merge(group.totals, given, at);
+
+        private boolean add(List<Vector> given, int at) {
+            row.clear();
+            for (Vector column : given) {
+                if (column.isError(at)) {
+                    return false;
+                }
+                row.add(column, at);
+            }
+            if (row.length() > MOST_ROW_BYTES) {
+                return false;
+            }
+            Slice key = keyOf(Slice.of(row));
+            Group group = groups.get(key);
+            if (group == null) {
+                Slice stored = database.table(table.id()).get(key);
+                group = new Group(
+                        stored, new ArrayList<>(Datum.fromRow(stored == null ? row.toBytes() : stored.toBytes())));
+                groups.put(key.copy(), group);
+                bytes += key.length() + row.length() + (stored == null ? 0 : 2L * stored.length());
+                if (stored == null) {
+                    return true;
+                }
+            } else {
+                // A total can grow to the width of any of its rows.
+                bytes += row.length();
+            }
+            return merge(group.totals, given, at);
+        }
     }
 
     private boolean merge(List<Datum> totals, List<Vector> given, int at) {

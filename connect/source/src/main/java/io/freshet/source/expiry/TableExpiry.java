@@ -17,10 +17,12 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,9 @@ final class TableExpiry {
     private Pass pass;
     private long nowMicros;
     private volatile long stuck;
+
+    /** It falls when the rollups can't take so many rows at once. */
+    private int mostKeys = Integer.MAX_VALUE / 2;
 
     TableExpiry(ExpiryRule rule, long nowMicros, Database database, Runnable onIndexStarted, MeterRegistry metrics) {
         this.rule = rule;
@@ -95,18 +100,31 @@ final class TableExpiry {
                 indexOf(table).tree().cursor(Check.notNull(pass.next, "a pass"), pass.lastExpired, false);
         List<Slice> keys = new ArrayList<>();
         List<Slice> rows = new ArrayList<>();
-        for (long room = (long) mostRows * BYTES_PER_ROW; room > 0 && cursor.next() != null; ) {
-            for (Slice key : cursor.take(KEYS_AT_ONCE)) {
-                Slice row = Check.notNull(table.get(key), "an indexed row");
+        RangeTree.Spot rest = cursor.next();
+        Queue<RangeTree.Entry> found = new ArrayDeque<>();
+        for (long room = (long) mostRows * BYTES_PER_ROW; room > 0 && rest != null && keys.size() < mostKeys; ) {
+            if (found.isEmpty()) {
+                found.addAll(cursor.takeInOrder(KEYS_AT_ONCE));
+            }
+            RangeTree.Entry entry = found.poll();
+            if (entry != null) {
+                Slice row = Check.notNull(table.get(entry.key()), "an indexed row");
                 room -= Math.max(BYTES_PER_ROW * Bundles.count(row), row.length());
-                keys.add(key);
+                keys.add(entry.key());
                 rows.add(row);
             }
+            rest = found.isEmpty() ? cursor.next() : found.element().spot();
         }
-        RangeTree.Spot rest = cursor.next();
         // A bundle may have rows that are later than those of the next step.
         long last = rest == null ? pass.lastExpired : Math.min(pass.lastExpired, rest.rank());
-        Expirer.Step step = rows.isEmpty() ? null : stepFor(keys, rows, last);
+        Expirer.Step step;
+        try {
+            step = rows.isEmpty() ? null : stepFor(keys, rows, last);
+        } catch (Folding.TooMuch _) {
+            mostKeys = keys.size() / 2;
+            return null;
+        }
+        mostKeys = Math.min(mostRows, mostKeys + mostKeys / 8 + 1);
         pass.reach(rest);
         stuck = hasMore() ? stuck : pass.stuck;
         return step;
@@ -143,7 +161,7 @@ final class TableExpiry {
                 .filter(row -> rankOf(row) <= last)
                 .toList();
         RowBuilder changes = new RowBuilder();
-        BitSet failed = fold(due, changes);
+        BitSet failed = fold(due, keys.size() == 1, changes);
         if (!failed.isEmpty() && last < pass.lastExpired) {
             // A row that stays keeps its bundle behind the pass, so the rest of that must go now.
             return stepFor(keys, stored, pass.lastExpired);
@@ -166,8 +184,12 @@ final class TableExpiry {
         return count == 0 ? null : new Expirer.Step(rule, changes.toBytes(), () -> expired.increment(count));
     }
 
-    /** Adds the rollups' changes, and gives the rows that one of them fails on. Those count in none. */
-    private BitSet fold(List<Slice> rows, RowBuilder changes) {
+    /**
+     * Adds the rollups' changes, and gives the rows that one of them fails on. Those count in none.
+     *
+     * @param isLeast whether the step can't be made smaller, so that a row for which there is no room counts as failed
+     */
+    private BitSet fold(List<Slice> rows, boolean isLeast, RowBuilder changes) {
         BitSet failed = new BitSet();
         if (foldings.isEmpty()) {
             return failed;
@@ -181,7 +203,15 @@ final class TableExpiry {
         do {
             known = failed.cardinality();
             changes.clear();
-            foldings.forEach(folding -> folding.fold(columns, rows.size(), failed, database, changes));
+            for (Folding folding : foldings) {
+                Folding.Step step = folding.begin(database, failed, changes);
+                if (isLeast) {
+                    step.addEach(columns, rows.size());
+                } else {
+                    step.addAll(columns, rows.size());
+                }
+                step.end();
+            }
         } while (failed.cardinality() > known);
         return failed;
     }

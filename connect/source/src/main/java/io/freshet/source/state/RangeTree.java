@@ -8,6 +8,7 @@ import io.freshet.core.storage.Slice;
 import io.freshet.storage.SpillingMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +78,8 @@ public final class RangeTree {
         }
     }
 
+    public record Entry(Spot spot, Slice key) {}
+
     /** Reads the keys of a stretch, some at a time. The tree may change in between. */
     public static final class Cursor {
         private final RowMapView nodes;
@@ -97,21 +100,33 @@ public final class RangeTree {
 
         /** Copies of at least so many keys, if there are, and at most a leaf's more. */
         public List<Slice> take(int count) {
-            List<Slice> keys = new ArrayList<>();
-            next = next == null ? null : collect(Spot.FIRST, 0, next, keys, count);
-            return keys;
+            return takeEntries(count).stream().map(Entry::key).collect(Collectors.toCollection(ArrayList::new));
+        }
+
+        /** The same with their spots, in order, so that a later cursor can begin at any of them. */
+        public List<Entry> takeInOrder(int count) {
+            List<Entry> entries = takeEntries(count);
+            entries.sort((one, other) -> one.spot.isBefore(other.spot) ? -1 : other.spot.isBefore(one.spot) ? 1 : 0);
+            return entries;
+        }
+
+        private List<Entry> takeEntries(int count) {
+            List<Entry> entries = new ArrayList<>();
+            next = next == null ? null : collect(Spot.FIRST, 0, next, entries, count);
+            return entries;
         }
 
         /** Returns null once it has passed the whole node. */
-        private @Nullable Spot collect(Spot start, int depth, Spot from, List<Slice> keys, int count) {
+        private @Nullable Spot collect(Spot start, int depth, Spot from, List<Entry> keys, int count) {
             if (keys.size() >= count) {
                 return start.isBefore(from) ? from : start;
             }
             Slice node = nodes.get(nameOf(start, depth, name));
             if (node != null && isLeaf(node)) {
                 forEachIn(node, (rank, key) -> {
-                    if (rank <= lastRank && !Spot.of(rank, key).isBefore(from)) {
-                        keys.add(key.copy());
+                    Spot spot = Spot.of(rank, key);
+                    if (rank <= lastRank && !spot.isBefore(from)) {
+                        keys.add(new Entry(spot, key.copy()));
                     }
                 });
                 return null;

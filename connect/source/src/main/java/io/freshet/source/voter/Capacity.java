@@ -60,6 +60,11 @@ final class Capacity {
         return fits ? null : DISK_FULL;
     }
 
+    /** Expiry frees room in the end, so it may use some of the reserve. But its steps follow each other, and the log keeps their rows. */
+    boolean hasRoomForExpiry() {
+        return proposer.hasDiskRoom() || env.disk().freeBytes() > slackBytes;
+    }
+
     /** Why the transaction can't go on, or null if there is room for it. */
     @Nullable
     SqlError refusalOf(Workspace workspace) {

@@ -334,6 +334,11 @@ final class Committer {
         });
     }
 
+    /** See {@link Capacity#hasRoomForExpiry}. */
+    boolean hasRoomForExpiry() {
+        return capacity.hasRoomForExpiry();
+    }
+
     /** See {@link Capacity#diskRefusalOf}. */
     @Nullable
     SqlError diskRefusalOf(Workspace workspace) {

@@ -43,7 +43,7 @@ final class ExpiryCommits {
     }
 
     private void advance() {
-        isBusy = expirer.hasMore();
+        isBusy = expirer.hasMore() && parts.committer().hasRoomForExpiry();
         if (!isBusy) {
             return;
         }

@@ -25,9 +25,11 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -99,6 +101,26 @@ class ExpirerTest {
             wasRefused = isRefused;
         }
         assertThat(logged).isLessThan((long) mostTimes * bundles.length());
+    }
+
+    @Test
+    void aStepEndsAtTheFirstRowThatFillsIt() {
+        byte[] wide = new byte[200_000];
+        database.table(1).addRange(new Ranks(TABLE, 0));
+        var _ = database.table(1).tidy();
+        long[] times = LongStream.range(0, 40).toArray();
+        for (long time : times) {
+            RowBuilder row = new RowBuilder().addWord(time + Times.UNIX_EPOCH).addBytes(wide, 0, wide.length);
+            database.write(1, Slice.of(new RowBuilder().addWord(time)), null, Slice.of(row));
+        }
+        Expirer expirer = new Expirer(database, () -> {}, new SimpleMeterRegistry());
+        expirer.take(new ExpiryOrder(List.of(RULE), 2 * LIFE));
+        while (expirer.hasMore()) {
+            Expirer.Step step = Objects.requireNonNull(expirer.next(512, _ -> true));
+            assertThat(step.changes().length).isLessThan(2 * wide.length);
+            make(step, times);
+        }
+        assertThat(gone).isEqualTo(times.length);
     }
 
     /** Checks that it takes just the oldest of the rows that are left. */
