@@ -19,6 +19,9 @@ an offset from a count that each voter kept from its own start. Two voters' coun
 
 **While no table expires,** the clock follows the cluster's time, after the long doubt, and each new leader starts it afresh. Otherwise a laptop that was off every night for a month would give its first rule weeks of lateness.
 
+**Going back.** At first the clock never went back while a table expired, since the earlier of two times was taken anyway. A model testing the fix showed that one which had begun a year ahead then guarded against no leap, for good
+(`lost/clock-that-was-ahead-once-lets-a-later-leap-expire-rows`). It now follows clocks that have been behind it for 8 s. If those were the wrong ones, expiry is late until an operator accepts the time.
+
 **What it costs.** When all voters' machines are off together, expiry is late by that long until `freshet accept-time`. It gains a thousandth on its own, so that elections and clocks of slightly different paces need nobody:
 a reboot of a minute is made up in 17 hours. Under wrong clocks that thousandth is the most by which rows go early, 40 ms in the scripts. One log entry a second.
 

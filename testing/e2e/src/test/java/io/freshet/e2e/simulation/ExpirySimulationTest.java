@@ -231,6 +231,29 @@ class ExpirySimulationTest {
     }
 
     @Test
+    void clocksThatWereAheadAtTheFirstRuleLeaveNoRoomForALaterLeap() {
+        start(1);
+        Duration year = Duration.ofDays(365);
+        nodes().forEach(node -> node.jumpClock(year));
+        sim.runFor(Duration.ofSeconds(40));
+        sim.node(scenario.controllerLeader()).restart();
+        sim.runFor(Duration.ofSeconds(40));
+        sim.node(scenario.controllerLeader()).restart();
+        sim.runFor(Duration.ofSeconds(5));
+        succeed(EXPIRE);
+        succeed("INSERT INTO a.pings VALUES (0, 1, %s, 1)".formatted(time(0)));
+        sim.runFor(Duration.ofSeconds(2));
+        assertThat(succeed("SELECT count(*) FROM a.pings")).isEqualTo("0");
+
+        nodes().forEach(node -> node.jumpClock(year.negated()));
+        sim.runFor(Duration.ofSeconds(15));
+        succeed("INSERT INTO a.pings VALUES (1, 1, %s, 1)".formatted(time(0)));
+        nodes().forEach(node -> node.jumpClock(year));
+        sim.runFor(Duration.ofSeconds(45));
+        assertThat(succeed("SELECT count(*) FROM a.pings")).isEqualTo("1");
+    }
+
+    @Test
     void aRestartMakesNothingLateAndARebootWaitsForAnOperator() {
         start(1);
         succeed(EXPIRE);
@@ -329,6 +352,18 @@ class ExpirySimulationTest {
         sim.runFor(Duration.ofSeconds(3));
         assertThat(succeed("SELECT count(*) || ' ' || max(km) || ' ' || (SELECT sum FROM a.past) FROM a.pings"))
                 .isEqualTo("2000 0 200000");
+    }
+
+    @Test
+    void rowsThatTogetherPassALimitGoInSmallerSteps() {
+        start(1);
+        succeed(
+                "CREATE TABLE a.past ON EXPIRY AS SELECT length(repeat('x', km)) AS size, count(*) FROM a.pings GROUP BY 1");
+        succeed("INSERT INTO a.pings SELECT g, 1, to_timestamp(g), 3000000 FROM generate_series(1, 600) g");
+        succeed(EXPIRE);
+        sim.runFor(Duration.ofSeconds(10));
+        assertThat(succeed("SELECT count(*) || ' ' || (SELECT count FROM a.past) FROM a.pings"))
+                .isEqualTo("0 600");
     }
 
     @ParameterizedTest

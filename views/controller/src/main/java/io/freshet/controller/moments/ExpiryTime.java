@@ -11,9 +11,13 @@ public final class ExpiryTime {
     /** Clocks' paces differ by less than one part in so many. It makes up lost time at that rate. */
     private static final int SLEW = 1000;
 
+    /** Clocks that go back may be right, and then this one is ahead. To follow them only makes rows late, so it is soon done. */
+    private static final long DOUBT_BACK_MICROS = 8_000_000;
+
     private final MomentClock cluster;
     private final ExpiryClock measured;
     private final Doubt doubt = new Doubt(MomentClock::longDoubtMicros);
+    private final Doubt doubtBack = new Doubt(_ -> DOUBT_BACK_MICROS);
     private boolean isSet;
     private long readAtMicros;
     private long behindMicros;
@@ -39,8 +43,11 @@ public final class ExpiryTime {
         long now = measured.micros();
         long gap = time - now;
         long lasting = doubt.lastingPartOf(isUsed ? 0 : gap, cluster.tickMicros());
+        long back = doubtBack.lastingPartOf(-gap, cluster.tickMicros());
         if (!isSet || (!isUsed && gap < -MomentClock.LEAP_MICROS)) {
             set(time);
+        } else if (back > 0) {
+            set(now - back);
         } else {
             boolean isHarmless = !isUsed && gap <= MomentClock.LEAP_MICROS;
             measured.advance(isHarmless ? gap : lasting + Math.clamp(gap, 0, Math.max(0, now - readAtMicros) / SLEW));
