@@ -139,8 +139,9 @@ final class Continuity {
         turns++;
         if (bookmark == null || group.continues(bookmark)) {
             controller = Verdict.CONTINUES;
-            if (bookmark == null && isNew()) {
-                // It has never served, and a new cluster's gateways start last.
+            if (bookmark == null && isNew() && doubt == Doubt.UNPROVEN) {
+                // It has never served, and a new cluster's gateways start last. A bookmark that was given up leaves a
+                // worse doubt.
                 gateways.waive();
             }
             continues.accept(true);

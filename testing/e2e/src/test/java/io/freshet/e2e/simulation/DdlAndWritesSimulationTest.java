@@ -28,13 +28,14 @@ class DdlAndWritesSimulationTest {
 
     private static final String REMAKE = "DROP TABLE a.old; CREATE TABLE a.old (id int PRIMARY KEY, x int)";
 
+    private Scenario scenario;
     private Simulation sim;
     private SqlGateways gateways;
     private SqlClient one;
     private SqlClient two;
 
     private void start(long seed) {
-        Scenario scenario = new Scenario(seed);
+        scenario = new Scenario(seed);
         scenario.loaded = false;
         sim = scenario.sim;
         gateways = new SqlGateways(scenario);
@@ -438,6 +439,7 @@ class DdlAndWritesSimulationTest {
         assertThat(tablesWithRows(probe)).isEqualTo(tables + 1);
         sim.node("gateway-1").kill();
         List.of("a-1", "a-2", "a-3").forEach(voter -> sim.node(voter).restart());
+        assertThat(scenario.acceptLoss("a").wasAny()).isFalse();
         sim.runFor(ofSeconds(2));
         assertThat(succeed(two, NEW_CHANGES)).isNull();
         assertThat(tablesWithRows(probe)).isEqualTo(tables);

@@ -4,18 +4,15 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.SimDisk;
 import io.freshet.sim.SimNode;
 import io.freshet.sim.Simulation;
-import io.freshet.source.LostCommits;
 import io.freshet.source.LostCommits.LossAccepted;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -53,10 +50,7 @@ abstract class ForgettingScenario {
     }
 
     LossAccepted acceptLoss() {
-        Env operator = sim.tool("operator-" + sim.elapsed().toNanos());
-        return sim.<Optional<LossAccepted>>await(
-                        done -> operator.execute(() -> LostCommits.accept(operator, "a", done)))
-                .orElseThrow();
+        return scenario.acceptLoss("a");
     }
 
     long commitOne() {

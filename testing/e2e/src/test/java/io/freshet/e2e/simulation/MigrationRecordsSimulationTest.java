@@ -30,6 +30,7 @@ class MigrationRecordsSimulationTest {
             SELECT (SELECT count(*) FROM a.done) || ' ' || n || ' ' || (SELECT count(*) FROM pg_namespace WHERE nspname LIKE 'm%') FROM a.total;
             COMMIT""";
 
+    private Scenario scenario;
     private Simulation sim;
     private SqlGateways gateways;
     private SqlClient one;
@@ -39,7 +40,7 @@ class MigrationRecordsSimulationTest {
     private boolean ended;
 
     private void start(long seed) {
-        Scenario scenario = new Scenario(seed);
+        scenario = new Scenario(seed);
         scenario.loaded = false;
         sim = scenario.sim;
         gateways = new SqlGateways(scenario);
@@ -126,6 +127,7 @@ class MigrationRecordsSimulationTest {
         sim.runFor(ofSeconds(1));
         sim.node("gateway-1").kill();
         VOTERS.forEach(voter -> sim.node(voter).restart());
+        assertThat(scenario.acceptLoss("a").wasAny()).isFalse();
         sim.runFor(ofSeconds(3));
 
         assertThat(news).isNotEmpty();
@@ -401,6 +403,7 @@ class MigrationRecordsSimulationTest {
         if (losesPrimary) {
             sim.runFor(ofSeconds(1));
             VOTERS.forEach(voter -> sim.node(voter).restart());
+            assertThat(scenario.acceptLoss("a").wasAny()).isFalse();
             sim.runFor(ofSeconds(3));
         }
 

@@ -28,6 +28,8 @@ import io.freshet.runtime.config.ShardMap;
 import io.freshet.sim.FaultInjector;
 import io.freshet.sim.SimClusters;
 import io.freshet.sim.Simulation;
+import io.freshet.source.LostCommits;
+import io.freshet.source.LostCommits.LossAccepted;
 import io.freshet.source.Operation;
 import io.freshet.source.ReplicaNode;
 import io.freshet.source.SourceVoterNode;
@@ -44,6 +46,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -202,6 +205,14 @@ final class Scenario {
     void watchNodes(Consumer<Env> watcher) {
         onStart = watcher;
         envs.values().forEach(watcher);
+    }
+
+    /** Does as {@code freshet accept-loss}, which restarted voters need while a gateway is dead. */
+    LossAccepted acceptLoss(String source) {
+        Env operator = sim.tool("operator-" + sim.elapsed().toNanos());
+        return sim.<Optional<LossAccepted>>await(
+                        done -> operator.execute(() -> LostCommits.accept(operator, source, done)))
+                .orElseThrow();
     }
 
     /** Strikes every kind of node with random faults for a while, then ends them all. */

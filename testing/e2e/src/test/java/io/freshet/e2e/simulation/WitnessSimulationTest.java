@@ -194,6 +194,19 @@ class WitnessSimulationTest extends ForgettingScenario {
     }
 
     @Test
+    void replicasOverruleGatewaysThatNeverHeardOfACommit() {
+        List<SimDisk.Copy> old = copies(source);
+        commitUnheardByGateways();
+        sim.runFor(ofSeconds(1));
+        nodes(sim.config().names(Role.CONTROLLER)).forEach(SimNode::kill);
+        source.forEach(SimNode::kill);
+        sim.network().omit((_, _) -> false);
+        writer = client();
+        putBack(source, old);
+        assertThat(refusalOfWrites()).contains("waits for the controller");
+    }
+
+    @Test
     void noViewReadsOtherCommitsAtPositionsThatOnlyAMomentHad() {
         putBack(source, writeOnOldFoldersUntilTheSourceStops());
         assertThat(refusalOfWrites()).contains("has lost commits that a gateway has seen");
@@ -218,13 +231,18 @@ class WitnessSimulationTest extends ForgettingScenario {
         return old;
     }
 
-    /** Gives the folders that have the forgotten commits, of which only the controller has heard. */
-    private List<SimDisk.Copy> writeOnOldFoldersUntilTheSourceStops() {
+    /** The commit is on its way when this returns. Gateways hear nothing more of the source. */
+    private void commitUnheardByGateways() {
         sim.network().cut((from, to) -> from.equals("gateway-1") && to.matches("a-\\d"));
         writer.query("INSERT INTO a.ids VALUES (" + ++rows + ")", _ -> {});
         sim.runFor(ofMillis(100));
         sim.network().omit((protocol, _) -> protocol.matches("source-(writer|witness).*"));
         sim.network().heal();
+    }
+
+    /** Gives the folders that have the forgotten commits, of which only the controller has heard. */
+    private List<SimDisk.Copy> writeOnOldFoldersUntilTheSourceStops() {
+        commitUnheardByGateways();
         List<SimDisk.Copy> old = cutOffTheReplicas();
         sim.runFor(ofSeconds(1));
         List<SimDisk.Copy> whole = copies(source);
