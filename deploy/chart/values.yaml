@@ -17,6 +17,8 @@ existingSecret: ""
 tlsSecret: ""
 # Whether an upgrade raises the cluster's version once every pod has the new image. After that there is no way back.
 raiseVersion: true
+# Whether an install founds a cluster. To a tool that only renders the chart, every change is an install: set it to false after the first.
+found: true
 
 # The three pods that hold the sources, the controller and the view stores.
 data:

@@ -1,5 +1,5 @@
 {{- /* Only an install founds a cluster. It is no hook, since with --wait those run only once the pods are ready. */}}
-{{- if .Release.IsInstall }}
+{{- if and .Release.IsInstall .Values.found }}
 apiVersion: batch/v1
 kind: Job
 metadata:

@@ -8,6 +8,7 @@ import io.freshet.consensus.client.GoOnWithout;
 import io.freshet.consensus.client.KnownMoves;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
@@ -43,8 +44,8 @@ class HistoryTest {
 
     @Test
     void aControllerThatNeedsFoundingBeginsOnEmptyFoldersOnlyOnAnOrder() {
-        SimulatedGroup fresh =
-                new SimulatedGroup(5, SimClusters.of(List.of(), 0, 0, 0).withSetting("history.self_founding", "off"));
+        SimulatedGroup fresh = new SimulatedGroup(
+                5, SimClusters.of(List.of(), 0, 0, 0).withSetting("history.founded", ClusterSetting.FOUNDED_ON_ORDER));
         List<SimNode> voters = fresh.sim.config().names(Role.CONTROLLER).stream()
                 .map(fresh.sim::node)
                 .toList();

@@ -294,7 +294,7 @@ public record ClusterConfig(
 
     /** Whether a cluster with this file begins only on an operator's order. */
     public boolean needsFounding() {
-        return get(ClusterSetting.HISTORY_SELF_FOUNDING) == ClusterSetting.Switch.OFF;
+        return get(ClusterSetting.HISTORY_FOUNDED) == ClusterSetting.FOUNDED_ON_ORDER;
     }
 
     /** This cluster, which has yet to start, with its layout's machines taken as applied. */

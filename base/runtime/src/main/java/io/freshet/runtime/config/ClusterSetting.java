@@ -48,8 +48,8 @@ public final class ClusterSetting<T> {
     /** When the nodes were first placed, in seconds since 1970 by the clock of whoever did that, or 0 if it isn't known. */
     public static final ClusterSetting<Long> HISTORY_FOUNDED = count("history.founded", 0, 0, ANY);
 
-    /** Whether the controller's voters begin on empty folders without an order. It is off where machines write their own cluster files. */
-    public static final ClusterSetting<Switch> HISTORY_SELF_FOUNDING = choice("history.self_founding", Switch.ON);
+    /** As {@link #HISTORY_FOUNDED}, it says that the machine wrote its own file, which founds nothing. The last release refuses new settings. */
+    public static final long FOUNDED_ON_ORDER = 1;
 
     /**
      * By default it is off on loopback, whose traffic never leaves the machine, so that a local cluster needs no certificates.

@@ -149,7 +149,9 @@ public final class NewHistory {
     private ClusterConfig configOf(List<NodeSpec> nodes) {
         ClusterConfig fresh = ClusterConfig.of(nodes);
         Map<String, String> settings = new TreeMap<>(original.settings());
-        settings.remove(ClusterSetting.HISTORY_SELF_FOUNDING.name());
+        if (original.needsFounding()) {
+            settings.remove(ClusterSetting.HISTORY_FOUNDED.name());
+        }
         return new ClusterConfig(fresh.version(), fresh.secret(), false, settings, fresh.nodes())
                 .withSetting(ClusterSetting.HISTORY_BASE.name(), freshBase());
     }

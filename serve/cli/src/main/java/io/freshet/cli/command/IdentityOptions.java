@@ -48,8 +48,7 @@ final class IdentityOptions {
         // The cluster may be running, halfway through an upgrade. A file of a later version would raise it.
         ClusterConfig config = new ClusterConfig(
                         ClusterConfig.VERSION, secret, false, Map.of(ClusterSetting.PASSWORD.name(), password), nodes)
-                .atVersion(Versions.OF_THIS_BUILD.oldest())
-                .withSetting(ClusterSetting.HISTORY_SELF_FOUNDING.name(), "off");
+                .atVersion(Versions.OF_THIS_BUILD.oldest());
         Path history = folder.resolve("history");
         return Files.exists(history)
                 ? NewHistory.awaiting(config, Files.readString(history).strip())

@@ -83,6 +83,9 @@ final class InitCommand extends ClusterCommand {
                 .withLayout(layout)
                 .foundedNow()
                 .withAllowFaults(allowFaults);
+        if (identity.isGiven()) {
+            config = config.withSetting(ClusterSetting.HISTORY_FOUNDED.name(), ClusterSetting.FOUNDED_ON_ORDER);
+        }
         for (Map.Entry<String, String> setting : settings.entrySet()) {
             config = config.withSetting(setting.getKey(), setting.getValue());
         }

@@ -64,7 +64,7 @@ final class MachineClocks {
     OptionalLong firstTime(long votersMicros) {
         OptionalLong later = bearOut(0, votersMicros, Comparator.naturalOrder(), false);
         long written = TimeUnit.SECONDS.toMicros(env.config().get(ClusterSetting.HISTORY_FOUNDED));
-        if (later.isEmpty() || written == 0) {
+        if (later.isEmpty() || written == 0 || env.config().needsFounding()) {
             return later;
         }
         long earlier = bearOutAmongHeard(0, votersMicros).orElse(later.getAsLong());
