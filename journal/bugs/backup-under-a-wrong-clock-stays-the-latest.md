@@ -17,6 +17,8 @@ Script: `lost/backup-under-a-wrong-clock-stays-the-latest`. A model testing the 
 
 A clock still says when an unfinished backup is abandoned. A wrong one can so fail a backup that is being written, but only once a later one is whole.
 
+The same model showed that `--every` slept for as long as a clock had been ahead, if that was put right during a backup (`hang/scheduled-backups-stop-when-the-clock-is-put-right`). It now sleeps for one period at most.
+
 **Test.** `ShelfTest.noClockDecidesWhichIsTheLatestOrIsPruned`.
 
 **Cost.** One more listing for each backup.

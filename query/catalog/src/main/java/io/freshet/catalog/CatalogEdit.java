@@ -152,6 +152,13 @@ final class CatalogEdit {
     }
 
     private void set(Property property) {
+        // Of two commands that begin a series at once, the first wins.
+        if (property instanceof Property.Backups backups
+                && Property.Backups.in(next)
+                        .filter(begun -> begun.series() != backups.series())
+                        .isPresent()) {
+            return;
+        }
         if (property instanceof Property.DefaultGrant rule && !next.properties.containsKey(rule.key())) {
             next.followed.values().forEach(source -> new FirstGrants(next, source).withhold(rule));
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.catalog.CatalogChange;
 import io.freshet.catalog.Premise;
+import io.freshet.catalog.Property;
 import io.freshet.catalog.QualifiedName;
 import io.freshet.consensus.write.Stamp;
 import io.freshet.controller.protocol.CatalogWrites;
@@ -49,6 +50,15 @@ class CatalogDeskTest {
         assertThat(write(new CatalogChange.DropTable(1), create(4))).isInstanceOf(CatalogWrites.Changed.class);
         IntStream.rangeClosed(2, 4).forEach(table -> write(new CatalogChange.DropTable(table)));
         assertThat(write(create(5))).isInstanceOf(CatalogWrites.Changed.class);
+    }
+
+    @Test
+    void theFirstSeriesOfBackupsStays() {
+        write(new CatalogChange.SetProperty(new Property.Backups(1, 0)));
+        write(new CatalogChange.SetProperty(new Property.Backups(2, 0)));
+        assertThat(Property.Backups.in(state.catalog())).contains(new Property.Backups(1, 0));
+        write(new CatalogChange.SetProperty(new Property.Backups(1, 5)));
+        assertThat(Property.Backups.in(state.catalog())).contains(new Property.Backups(1, 5));
     }
 
     @Test

@@ -19,6 +19,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 
 /** A command's side of the admin protocol. Its methods block, so call them from any thread but the Env's own. */
@@ -89,6 +91,34 @@ public final class AdminClient {
             }
         });
         return starts;
+    }
+
+    /** The settings that the first of these nodes which answers was started with. It needs cluster version 8. */
+    public Optional<Map<String, String>> settings(List<String> nodes) {
+        for (String node : nodes) {
+            if (ask(List.of(node), new AdminMessages.GetSettings(), ORDER_TIMEOUT)
+                            .get(node)
+                    instanceof Outcome.Done(AdminMessages.Settings settings)) {
+                return Optional.of(settings.byName());
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Whether most of these nodes have answered or refused in time. A silent one may be running, and a refusing one is not. */
+    public boolean areMostInReach(List<String> nodes, Duration timeout) {
+        CountDownLatch missing = new CountDownLatch(nodes.size() / 2 + 1);
+        send(nodes, new AdminMessages.GetStatus(), timeout.multipliedBy(2))
+                .values()
+                .forEach(answer -> {
+                    var _ = answer.thenRun(missing::countDown);
+                });
+        try {
+            return nodes.isEmpty() || missing.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return false;
+        }
     }
 
     /** What each node that answers runs. Only ask those that speak a cluster version. */

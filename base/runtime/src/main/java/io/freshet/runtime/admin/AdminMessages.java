@@ -1,9 +1,11 @@
 package io.freshet.runtime.admin;
 
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.net.Protocol;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The admin protocol. Injected cuts do not apply to it. */
@@ -35,6 +37,10 @@ final class AdminMessages {
 
     @Tag(12)
     record GetBuild() implements Request {}
+
+    @Tag(13)
+    @Since(8)
+    record GetSettings() implements Request {}
 
     sealed interface Fault extends Request {}
 
@@ -77,4 +83,8 @@ final class AdminMessages {
 
     @Tag(7)
     record Runs(Build build) implements Reply {}
+
+    @Tag(8)
+    @Since(8)
+    record Settings(Map<String, String> byName) implements Reply {}
 }

@@ -90,6 +90,8 @@ public final class AdminService {
             case AdminMessages.GetStatus _ -> reportStatus(responder);
             case AdminMessages.GetStart _ -> responder.accept(new AdminMessages.Start(startId));
             case AdminMessages.GetBuild _ -> responder.accept(new AdminMessages.Runs(Build.of(env)));
+            case AdminMessages.GetSettings _ ->
+                responder.accept(new AdminMessages.Settings(env.config().settings()));
             case AdminMessages.GetReadings _ ->
                 responder.accept(new AdminMessages.Counted(Readings.of(env.self(), meters)));
             case AdminMessages.Adopt(Membership membership) -> {

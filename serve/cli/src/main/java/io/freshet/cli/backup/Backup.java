@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a backup of a running cluster. */
@@ -137,14 +138,14 @@ public final class Backup {
     private static Summary write(
             LocalCluster cluster, Admin admin, BackupFiles backup, Manifest manifest, SavedLogs logs)
             throws IOException {
-        ClusterConfig config = withSourcesOf(manifest, admin.config());
+        ClusterConfig config = withSourcesOf(manifest, withOwnSettings(admin));
         AtomicLong rows = new AtomicLong();
         AtomicLong readBack = new AtomicLong();
 
         List<SideBySide.Task> tasks = new ArrayList<>();
-        // These go first, since a change of leader loses an image.
+        List<SideBySide.Task> images = new ArrayList<>();
         for (String source : logs.sources()) {
-            tasks.add(() -> rows.addAndGet(logs.save(source, backup)));
+            images.add(() -> rows.addAndGet(logs.save(source, backup)));
         }
         for (String source : config.sources()) {
             tasks.add(() -> {
@@ -154,7 +155,9 @@ public final class Backup {
                 }
             });
         }
-        SideBySide.run(tasks);
+        // Neither kind waits for the other: replicas forget the moment in the end, and a change of leader loses an
+        // image.
+        SideBySide.run(List.of(() -> SideBySide.run(tasks), () -> SideBySide.run(images)));
         List<Integer> skipped = new ArrayList<>();
         for (int shard : config.shardMap().shards()) {
             // Views can be computed again, so a backup does without a shard whose voters are not at hand.
@@ -183,6 +186,20 @@ public final class Backup {
                 Catalog.of(manifest.catalog()).views().size(),
                 manifest.frontier(),
                 skipped);
+    }
+
+    /** The command's copy of the file may have a password that has since been changed. Gateways are the ones that go by most settings. */
+    private static ClusterConfig withOwnSettings(Admin admin) {
+        ClusterConfig config = admin.config();
+        if (admin.env().current().version().get() < 8) {
+            return config;
+        }
+        List<String> nodes = Stream.of(Role.GATEWAY, Role.CONTROLLER)
+                .flatMap(role -> config.names(role).stream())
+                .toList();
+        return config.withSettings(admin.client()
+                .settings(nodes)
+                .orElseThrow(() -> new CommandException("no node tells the cluster's settings")));
     }
 
     /** A source's nodes join the cluster before the catalog has it. */

@@ -27,9 +27,8 @@ public record Series(long id) {
 
     /** Begins a new history's series, unless something has. */
     static boolean begin(Admin admin) {
-        boolean isFirst = Backups.in(admin.controller().refreshCatalog().join()).isEmpty();
-        var _ = of(admin);
-        return isFirst;
+        Backups own = new Backups(new SecureRandom().nextLong(), 0);
+        return set(admin.controller(), own).series() == own.series();
     }
 
     /** For the cluster's metrics. The backup stands without it, and then an alert comes too early at worst. */
@@ -52,10 +51,11 @@ public record Series(long id) {
         return admin.env().current().version().get() >= Backups.SINCE;
     }
 
+    /** Gives what the catalog then has, which is another series if that came first. */
     private static Backups set(ControllerClient controller, Backups backups) {
-        controller
-                .changeCatalog(List.of(new CatalogChange.SetProperty(backups)))
-                .join();
-        return backups;
+        return Backups.in(controller
+                        .changeCatalog(List.of(new CatalogChange.SetProperty(backups)))
+                        .join())
+                .orElseThrow();
     }
 }

@@ -68,7 +68,9 @@ final class BackupCommand extends ClusterCommand {
     private void keepTaking(Shelf shelf, Duration period) throws InterruptedException {
         Instant due = Instant.now();
         while (!Thread.interrupted()) {
-            Thread.sleep(Duration.between(Instant.now(), due));
+            // The clock may have been set back since it gave that time.
+            Instant woken = Instant.now();
+            Thread.sleep(Duration.between(woken, earlier(due, woken.plus(period))));
             Instant now = Instant.now();
             due = now.plus(period);
             try {
