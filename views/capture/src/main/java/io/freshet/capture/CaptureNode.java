@@ -89,8 +89,7 @@ public final class CaptureNode implements Node {
                         : each.source().name() + ": " + each.status().detail());
         String detail = Stream.concat(ofHosted, unopened.values().stream().map(name -> name + ": " + NO_ROOM))
                 .collect(Collectors.joining(", "));
-        // The others' disks are likely to be as full, and a source that they have not opened has no quorum to wait for.
-        boolean ready = all.stream().allMatch(NodeStatus::ready) || room.isNearlyFull();
+        boolean ready = unopened.isEmpty() && all.stream().allMatch(NodeStatus::ready);
         return new NodeStatus(ready, all.stream().anyMatch(NodeStatus::leader), 0, detail);
     }
 

@@ -26,7 +26,7 @@ final class OpeningRoom {
         }
     }
 
-    boolean isNearlyFull() {
+    private boolean isNearlyFull() {
         return freeBytes() < reserveBytes;
     }
 

@@ -97,9 +97,13 @@ public final class Admin implements AutoCloseable {
                 .toList();
         Versions sinceTheFirst = new Versions(Versions.FIRST, Versions.OF_THIS_BUILD.newest());
         try (Admin admin = new Admin(new CurrentConfig(config, sinceTheFirst, ClusterVersion::raiseTo), false)) {
+            boolean isOlder = config.spokenVersion() < Versions.OF_THIS_BUILD.oldest();
+            CommandException.require(
+                    !isOlder || admin.client.areMostInReach(asked, CALL_TIMEOUT),
+                    "the cluster file is an earlier release's, and most nodes are silent, so they may still be running that");
             CommandException.require(
                     admin.client
-                            .firstFormat(asked, PATIENCE)
+                            .firstFormat(asked, isOlder ? CALL_TIMEOUT : PATIENCE)
                             .map(Versions.OF_THIS_BUILD::include)
                             .orElse(true),
                     "the cluster's nodes are of another release: use that release's command, or stop them all and start them with this one");

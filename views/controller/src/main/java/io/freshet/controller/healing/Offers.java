@@ -33,12 +33,7 @@ public final class Offers {
     /** For an agent: goes on making whatever offer {@code survey} gives, which runs on another thread. */
     public static void keepMaking(Env env, Supplier<Optional<Offer>> survey) {
         if (env.config().get(ClusterSetting.REPLACE_AFTER).isPositive()) {
-            make(
-                    env,
-                    survey,
-                    env.config().names(Role.CONTROLLER).stream()
-                            .map(voter -> new CallClient<>(env, voter, Offer.PROTOCOL))
-                            .toList());
+            make(env, survey, new TreeMap<>());
         }
     }
 
@@ -48,11 +43,16 @@ public final class Offers {
         return byMachine.values().stream().map(Made::offer).toList();
     }
 
-    private static void make(Env env, Supplier<Optional<Offer>> survey, List<CallClient<Offer, Offer.Noted>> voters) {
+    /** The voters are looked up each time, since three may become five. */
+    private static void make(
+            Env env, Supplier<Optional<Offer>> survey, Map<String, CallClient<Offer, Offer.Noted>> voters) {
         Duration period = Offer.period(env.config());
+        env.config()
+                .names(Role.CONTROLLER)
+                .forEach(name -> voters.computeIfAbsent(name, _ -> new CallClient<>(env, name, Offer.PROTOCOL)));
         env.offload(survey, found -> {
-            found.ifPresent(offer ->
-                    voters.forEach(voter -> voter.call(offer, period.multipliedBy(PERIODS_VALID), outcome -> {
+            found.ifPresent(offer -> voters.values()
+                    .forEach(voter -> voter.call(offer, period.multipliedBy(PERIODS_VALID), outcome -> {
                         if (!(outcome instanceof Outcome.Done)) {
                             voter.close();
                         }
