@@ -39,11 +39,24 @@ If that lies before the place, the log is another. The same question tells `RESY
 
 A successor knows itself, so each reading also asks every live replica's broker for its metadata, in the same round trip. A majority would not do, since any one replica can be the successor.
 
+## What the first version got wrong
+
+A model that tried to break it found these within twenty minutes. Each has a script.
+
+- **A new anchor's latest timestamp was a guess**, that of its batch. One older record that was dated ahead then stopped a healthy source, and made `RESYNC` count records twice. The guess now rises until the broker has no later record before the place.
+- **Sixteen proofs a round** each waited behind a fetch's 50 ms, and counted as no progress, so 3,000 partitions were never read. A broker's partitions are now proved 256 at a time. Big batches go one request at a time, since one that waits behind a quota times out.
+- **A hole spoiled the rows of its own fetch**, though a record that has outlasted a cleaning proves that no later one of its key was removed by it. Across fetches that proof is missing: the cleaner may have run in between, and only reading the topic twice would tell.
+- **Only a new table's very first request was spared**, and not each partition's first.
+
+## The seeded test
+
+On release 0.5.0, `TopicLossesTest` fails for 9 of its 21 topics: two append tables and a Debezium table after compaction, an upsert table after its settings were changed, and five of seven after the broker was put back.
+
 ## Costs
 
 - While a broker with a replica is silent and Kafka has not yet fenced it, there is no new frontier: 9 s by default. Before, that held only for a broker that led some partition. One that only Freshet can't reach stalls the source for as long as that lasts.
 - Each reading has one `Metadata` request for each such broker, where it had one in all.
-- Each new connection or epoch fetches one batch of each partition again.
+- Each new connection or epoch fetches one batch of each partition again. Under a quota that takes as long as those bytes do.
 - Fetches have no session, so each names all its partitions.
 - The cursor has about 15 more bytes for each partition, and a Debezium row its offset.
 - `Wire`, `Leaders`, `Proof`, `Fetcher` and `Unpacker` use classes that Kafka doesn't promise to keep.
@@ -51,4 +64,5 @@ A successor knows itself, so each reading also asks every live replica's broker 
 ## What remains
 
 - A `delete.retention.ms` that is lowered and raised again within one outage. The broker then has the same log and settings as if it had only been compacted.
-- Brokers that are put back, if every record that differs is also removed before Freshet looks.
+- Brokers that are put back, if the anchor's offset has been cleaned too, and no new record before it is later than all that were read. One record that is dated ahead does that (`lost/one-record-dated-ahead-hides-brokers-that-were-put-back.py`).
+  It also makes `RESYNC` go on too late (`lost/resync-skips-records-after-one-that-is-dated-ahead.py`). Anchors at doubling distances would narrow both, and were not built. An upsert table could instead check the surviving records before its place against its own rows.

@@ -10,4 +10,4 @@
 
 **Test.** `KafkaSourceTest.aKeyExpiresOnlyOnceItsOlderRecordsHaveBeenRead`, and `wrong/expiry-lets-a-keys-older-record-come-back.py`.
 
-**Cost.** In an upsert table with several partitions, each step takes a batch or two longer. None is made while its source has no room to catch up.
+**Cost.** In an upsert table with several partitions, each step takes a batch or two longer. A source that has no room to catch up keeps the stamps after all. At first it waited for ever, which a model that tried to break the fix showed with `hang/full-source-never-expires-an-upsert-table-of-two-partitions.py`.

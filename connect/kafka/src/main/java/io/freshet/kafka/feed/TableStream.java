@@ -210,11 +210,13 @@ final class TableStream implements AutoCloseable {
             throw Stall.movingOn("topic " + topic.name() + " has lost records that had only been fetched");
         }
         int first = resumeAt.keySet().iterator().next();
+        String fate = (Check.notNull(losses.get(first), "the loss").isExact()
+                        ? "truncated to offset %d"
+                        : "put back to offset %d or earlier")
+                .formatted(resumeAt.get(first));
         place = place.with(new Place.Loss(
-                "the log of partition " + first + " of topic " + topic.name() + " has been "
-                        + (Check.notNull(losses.get(first), "the loss").isExact() ? "truncated" : "put back")
-                        + " to offset " + resumeAt.get(first) + ", after it was read up to "
-                        + place.of(first).next(),
+                "the log of partition " + first + " of topic " + topic.name() + " has been " + fate
+                        + ", after it was read up to " + place.of(first).next(),
                 resumeAt));
     }
 

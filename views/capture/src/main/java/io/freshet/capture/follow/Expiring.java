@@ -4,6 +4,7 @@ import io.freshet.capture.log.Command;
 import io.freshet.capture.log.ExpiryEdits;
 import io.freshet.catalog.ExpiryRule;
 import io.freshet.connect.api.Connection;
+import io.freshet.core.ClusterVersion;
 import io.freshet.plan.TableDef;
 import io.freshet.source.expiry.Expirer;
 import java.util.ArrayDeque;
@@ -84,7 +85,8 @@ final class Expiring {
             return;
         }
         confirmed = null;
-        attempt.append(commits.endingWith(ExpiryEdits.of(step)));
+        attempt.append(commits.endingWith(
+                ExpiryEdits.of(step, behind.remove(step.rule().table().id()))));
         attempt.whenApplied(() -> {
             step.onMade().run();
             goOn();
@@ -102,6 +104,11 @@ final class Expiring {
                 return;
             }
             behind.add(step.rule().table().id());
+            if (afterLastStep != null && ClusterVersion.spoken() >= 8) {
+                // With no stream it can't catch up, so its keys' stamps stay.
+                confirm(step);
+                return;
+            }
             attempt.await(level, _ -> {
                 caughtUp.add(step);
                 advance();

@@ -1,13 +1,16 @@
 package io.freshet.capture.log;
 
+import io.freshet.connect.api.StampedEdits;
 import io.freshet.core.Check;
 import io.freshet.core.ClusterVersion;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.storage.Slice;
+import io.freshet.plan.TableDef;
 import io.freshet.source.expiry.Expirer;
 import io.freshet.source.log.Changes;
 import io.freshet.source.state.Database;
+import java.util.stream.Stream;
 
 /**
  * An {@link Expirer.Step} as one edit among a transaction's. The leader has worked it out from rows that edits on their way may yet change, so it
@@ -21,9 +24,17 @@ public final class ExpiryEdits {
     /** In the old row's place, from cluster version 8: each change stands by itself. */
     private static final Slice SEPARATE = Slice.of(new byte[1]);
 
+    /** Likewise, and each row leaves its stamp, as a deleted one does. */
+    private static final Slice LEAVING_STAMPS = Slice.of(new byte[3]);
+
     private ExpiryEdits() {}
 
-    public static byte[] of(Expirer.Step step) {
+    /**
+     * Encodes a step.
+     *
+     * @param leavesStamps for a table of {@link StampedEdits} whose older puts may be yet to come, from cluster version 8
+     */
+    public static byte[] of(Expirer.Step step, boolean leavesStamps) {
         RowBuilder guarded = new RowBuilder();
         RowBuilder hash = new RowBuilder();
         Changes.of(step.changes())
@@ -37,12 +48,18 @@ public final class ExpiryEdits {
         boolean areSeparate = ClusterVersion.spoken() >= 8
                 && step.rule().rollups().isEmpty()
                 && !step.rule().table().primaryKey().isEmpty();
-        Changes.append(edit, step.rule().table().id(), MARK, areSeparate ? SEPARATE : MARK, Slice.of(guarded));
+        Changes.append(
+                edit,
+                step.rule().table().id(),
+                MARK,
+                leavesStamps ? LEAVING_STAMPS : areSeparate ? SEPARATE : MARK,
+                Slice.of(guarded));
         return edit.toBytes();
     }
 
     static boolean isOne(Changes edit) {
-        return MARK.equals(edit.key()) && (MARK.equals(edit.oldRow()) || SEPARATE.equals(edit.oldRow()));
+        return MARK.equals(edit.key())
+                && Stream.of(MARK, SEPARATE, LEAVING_STAMPS).anyMatch(mark -> mark.equals(edit.oldRow()));
     }
 
     /** Makes it, unless a table is gone or a row is no longer as it was. */
@@ -60,7 +77,17 @@ public final class ExpiryEdits {
                     ? stored == null
                     : stored != null && stored.hash() == RowFormat.word(hash.data(), hash.offset())) {
                 Changes.append(changes, each.tableId(), each.key(), stored, each.newRow());
-            } else if (!SEPARATE.equals(edit.oldRow())) {
+                if (stored != null && LEAVING_STAMPS.equals(edit.oldRow())) {
+                    TableDef table =
+                            Check.notNull(database.table(each.tableId()).definition(), "the table's definition");
+                    Changes.append(
+                            changes,
+                            StampedEdits.tombstonesOf(table.id()),
+                            each.key(),
+                            null,
+                            Stamps.tombstoneOf(stored, table));
+                }
+            } else if (MARK.equals(edit.oldRow())) {
                 return;
             }
         }

@@ -78,6 +78,12 @@ final class Stamps {
         return hasRow ? next.length() : 0;
     }
 
+    /** What is kept of a stored row's stamp once its key is gone. */
+    static Slice tombstoneOf(Slice stored, TableDef table) {
+        RowReader whole = wrap(new RowReader(), afterColumns(stored, table));
+        return Slice.of(new RowBuilder().addWord(whole.word(LANE)).addWord(whole.word(TIME)));
+    }
+
     private boolean mayLackEarlierPut(@Nullable Slice stored) {
         return stamp.word(UNBROKEN_FROM) != StampedEdits.UNBROKEN
                 && (stored == null
