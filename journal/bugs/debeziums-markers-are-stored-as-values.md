@@ -11,3 +11,5 @@
 **Test.** `RecordDecoderTest`, `wrong/debeziums-infinity-becomes-a-day-in-the-year-294247.py` and `wrong/debeziums-placeholder-replaces-an-hstore-or-an-array-of-dates.py`.
 
 **Cost.** None.
+
+**A second round.** The source that was read is that of the newest release. A model that ran the converters of 3.3.1 and 3.7.1 found three more pairs (`wrong/debeziums-other-infinities-become-days-in-the-year-294247.py`), which are known now too.
