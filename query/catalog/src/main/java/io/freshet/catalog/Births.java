@@ -1,12 +1,14 @@
 package io.freshet.catalog;
 
 import io.freshet.catalog.Property.BirthRecord;
+import io.freshet.catalog.Property.BirthRecord.AwaitedRows;
 import io.freshet.catalog.Property.BirthRecord.Birth;
 import io.freshet.catalog.access.Privilege;
 import io.freshet.catalog.access.RoleDef;
 import io.freshet.catalog.access.Roles;
 import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
+import io.freshet.plan.TableDef;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,6 +17,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -58,14 +62,18 @@ public final class Births {
         if (!hidesRows(view, role)) {
             return Frontier.EMPTY;
         }
-        Set<String> sources = catalog.storedSourcesOf(view);
-        storedInputsOf(view)
-                .forEach(input -> catalog.tableOfRelation(input).ifPresent(table -> sources.add(table.source())));
         Map<Long, Optional<Frontier>> known = new HashMap<>();
         return earliest(Stream.of(role, Roles.PUBLIC.id()).flatMap(holder -> rightSince(holder, view, known).stream()))
                 .orElse(Frontier.EMPTY)
                 .join(recorded(view, view))
-                .restrict(sources);
+                .restrict(sourcesOf(view));
+    }
+
+    private Set<String> sourcesOf(long view) {
+        Set<String> sources = catalog.storedSourcesOf(view);
+        storedInputsOf(view)
+                .forEach(input -> catalog.tableOfRelation(input).ifPresent(table -> sources.add(table.source())));
+        return sources;
     }
 
     private Optional<Frontier> rightSince(long role, long view, Map<Long, Optional<Frontier>> known) {
@@ -99,22 +107,83 @@ public final class Births {
 
     /** Whether some have yet to get their place. */
     public boolean areDue() {
+        return all().anyMatch(birth -> birth.heads() == null);
+    }
+
+    /** Whether any awaits this source's rows. */
+    public boolean await(String source) {
+        return all().anyMatch(birth ->
+                birth.awaited() != null && birth.awaited().sources().contains(source));
+    }
+
+    /** Whether there are any that an earlier catalog lacks. */
+    public boolean areNewSince(Catalog earlier) {
         return catalog.properties(BirthRecord.class)
+                .filter(each -> !each.equals(earlier.properties.get(each.key())))
                 .flatMap(each -> each.births().stream())
                 .anyMatch(birth -> birth.heads() == null);
     }
 
+    /** A source whose rows must be in the log of moments before {@link #least} holds. */
+    public Optional<String> awaitedSource(List<Premise> names, long role) {
+        List<Long> views = names.stream()
+                .flatMap(name -> name.found().stream())
+                .flatMap(found -> catalog.partsOf(found).stream())
+                .filter(part -> isPlainView(part) && hidesRows(part, role))
+                .toList();
+        return catalog.properties(BirthRecord.class)
+                .filter(each -> views.contains(each.object()) || catalog.roles().actsAs(role, each.object()))
+                .flatMap(each -> each.births().stream())
+                .filter(birth -> birth.awaited() != null && views.stream().anyMatch(view -> opens(birth.of(), view)))
+                .flatMap(birth -> Stream.ofNullable(birth.awaited()))
+                .map(rows -> rows.sources().getFirst())
+                .findFirst();
+    }
+
+    private boolean opens(List<Long> viewsAndGroups, long view) {
+        return viewsAndGroups.stream()
+                .anyMatch(born -> born == view || catalog.roles().allows(born, Privilege.SELECT, view));
+    }
+
+    private Stream<Birth> all() {
+        return catalog.properties(BirthRecord.class).flatMap(each -> each.births().stream());
+    }
+
+    /** See {@link CatalogChange.PlaceBirths}. */
+    void place(String source, long version) {
+        change(birth -> {
+            AwaitedRows rows = birth.awaited();
+            return rows == null || rows.version() > version
+                    ? birth
+                    : unplaced(
+                            birth.of(),
+                            rows.sources().stream()
+                                    .filter(other -> !other.equals(source))
+                                    .toList(),
+                            rows.version());
+        });
+    }
+
+    private static Birth unplaced(List<Long> of, List<String> awaited, long version) {
+        return new Birth(of, null, awaited.isEmpty() ? null : new AwaitedRows(awaited, version));
+    }
+
+    private void change(UnaryOperator<Birth> change) {
+        catalog.properties(BirthRecord.class).toList().forEach(each -> catalog.set(each.map(change)));
+    }
+
     /** Ends a batch. A new view needs no birth of its own, since its grants are no older. */
-    void record(Catalog before) {
+    void record(Catalog before, List<CatalogChange> batch) {
         if (ClusterVersion.spoken() < BirthRecord.SINCE) {
             return;
         }
+        Set<String> behind = sourcesBehind(before, batch);
         for (InlinedDef view : catalog.inlined()) {
             if (before.inlined(view.id())
                             .filter(old -> old.query().edition() != view.query().edition())
                             .isPresent()
                     && mayHideRows(view.id())) {
-                note(view.id(), List.of(view.id()), _ -> false);
+                note(view.id(), born(List.of(view.id()), behind), _ -> false);
             }
         }
         for (RoleDef role : catalog.roles().all()) {
@@ -126,7 +195,7 @@ public final class Births {
                         role.groups().stream().filter(group -> !old.groups().contains(group) && readsAPlainView(group));
                 note(
                         role.id(),
-                        Stream.concat(views, groups).sorted().toList(),
+                        born(Stream.concat(views, groups).sorted().toList(), behind),
                         held -> selects(role, held) || role.groups().contains(held));
             }
         }
@@ -134,22 +203,48 @@ public final class Births {
 
     /** The source's positions say nothing of another that takes its name. */
     void forget(String source) {
-        catalog.properties(BirthRecord.class)
-                .toList()
-                .forEach(each -> catalog.set(each.mapHeads(heads -> heads == null ? null : heads.without(source))));
+        place(source, Long.MAX_VALUE);
+        change(birth ->
+                birth.heads() != null ? new Birth(birth.of(), birth.heads().without(source), null) : birth);
     }
 
-    private void note(long object, List<Long> born, Predicate<Long> isKept) {
-        Set<Long> again = new HashSet<>(born);
+    /** A transaction's own rows land after its catalog has committed. */
+    private Set<String> sourcesBehind(Catalog before, List<CatalogChange> batch) {
+        return batch.stream()
+                .flatMap(change -> switch (change) {
+                    case CatalogChange.DeferBirths(List<String> sources) -> sources.stream();
+                    case CatalogChange.PassFence fence
+                    when fence.joint() != null -> before.table(fence.table()).map(TableDef::source).stream();
+                    default -> Stream.<String>empty();
+                })
+                .collect(Collectors.toSet());
+    }
+
+    private Birth born(List<Long> of, Set<String> behind) {
+        List<String> awaited = behind.isEmpty()
+                ? List.of()
+                : catalog.inlined().stream()
+                        .filter(view -> opens(of, view.id()))
+                        .flatMap(view -> sourcesOf(view.id()).stream())
+                        .filter(behind::contains)
+                        .distinct()
+                        .sorted()
+                        .toList();
+        return unplaced(of, awaited, catalog.version());
+    }
+
+    private void note(long object, Birth born, Predicate<Long> isKept) {
+        Set<Long> again = new HashSet<>(born.of());
         Stream<Birth> earlier = birthsOf(object).stream()
                 .map(birth -> new Birth(
                         birth.of().stream()
                                 .filter(isKept.and(id -> !again.contains(id)))
                                 .toList(),
-                        birth.heads()));
+                        birth.heads(),
+                        birth.awaited()));
         BirthRecord all = new BirthRecord(
                 object,
-                Stream.concat(earlier, Stream.of(new Birth(born, null)))
+                Stream.concat(earlier, Stream.of(born))
                         .filter(birth -> !birth.of().isEmpty())
                         .toList());
         if (all.births().isEmpty()) {

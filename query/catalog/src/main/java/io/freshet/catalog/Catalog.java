@@ -647,7 +647,7 @@ public final class Catalog {
         Catalog next = new Catalog(version + 1, entries());
         new CatalogEdit(next).make(changes);
         new EndedRuns(this, next).record();
-        new Births(next).record(this);
+        new Births(next).record(this, changes);
         new FormerNames(next).settle(this);
         return next;
     }

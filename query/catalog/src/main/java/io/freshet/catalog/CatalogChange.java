@@ -3,6 +3,7 @@ package io.freshet.catalog;
 import io.freshet.catalog.access.RoleChange;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlError;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.TableDef;
 import java.util.List;
@@ -137,6 +138,16 @@ public sealed interface CatalogChange permits Premise, CatalogChange.Step {
 
     @Tag(66)
     record UnsetProperty(CatalogEntry.Key key) implements Step {}
+
+    /** Says that the log of moments has all the rows that a source had committed by this version of the catalog. */
+    @Tag(143)
+    @Since(Property.BirthRecord.SINCE)
+    record PlaceBirths(String source, long version) implements Step {}
+
+    /** Says that the log of moments may lack commits of these sources that came before the batch. */
+    @Tag(144)
+    @Since(Property.BirthRecord.SINCE)
+    record DeferBirths(List<String> sources) implements Step {}
 
     /** The steps of replacing views, in their order. See {@link Replacements}. */
     sealed interface Replacing extends Step {}

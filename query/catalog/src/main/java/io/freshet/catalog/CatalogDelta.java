@@ -161,7 +161,7 @@ public record CatalogDelta(long version, List<CatalogEntry.Key> removed, List<Pu
             when in == version && heads.has(name) ->
                 new Property.FormerSource(name, in, Math.max(last, heads.position(name)));
             case Property.MadeAgain made when made.heads() == null -> new Property.MadeAgain(made.object(), heads);
-            case Property.BirthRecord births -> births.mapHeads(known -> known == null ? heads.withoutTime() : known);
+            case Property.BirthRecord births -> births.map(birth -> birth.at(heads));
             default -> entry;
         };
     }

@@ -95,6 +95,8 @@ final class CatalogEdit {
             case CatalogChange.ForgetKept(long version) -> next.kept.forget(kept -> kept.droppedIn() == version);
             case CatalogChange.SetProperty(Property property) -> set(property);
             case CatalogChange.UnsetProperty(CatalogEntry.Key key) -> next.properties.remove(key);
+            case CatalogChange.DeferBirths _ -> {}
+            case CatalogChange.PlaceBirths(String source, long version) -> new Births(next).place(source, version);
             case CatalogChange.ChangeRole(RoleChange role) -> {
                 roleChanges.add(role);
                 if (role instanceof RoleChange.RevokeByName(long id, Revocation revocation)) {

@@ -411,16 +411,22 @@ public sealed interface Property extends CatalogEntry {
          * What began in one commit.
          *
          * @param of the plain views and groups that the role got, or the view itself
-         * @param heads where the sources stood then. The log fills it in.
+         * @param heads where the sources stood then. The log fills it in once nothing is awaited.
          */
-        public record Birth(List<Long> of, @Nullable Frontier heads) {}
+        public record Birth(
+                List<Long> of,
+                @Nullable Frontier heads,
+                @Nullable AwaitedRows awaited) {
+            Birth at(Frontier present) {
+                return heads == null && awaited == null ? new Birth(of, present, null) : this;
+            }
+        }
 
-        BirthRecord mapHeads(UnaryOperator<@Nullable Frontier> change) {
-            return new BirthRecord(
-                    object,
-                    births.stream()
-                            .map(birth -> new Birth(birth.of, change.apply(birth.heads)))
-                            .toList());
+        /** Rows that were committed no later than this version of the catalog, and that the log of moments may have lacked then. */
+        public record AwaitedRows(List<String> sources, long version) {}
+
+        BirthRecord map(UnaryOperator<Birth> change) {
+            return new BirthRecord(object, births.stream().map(change).toList());
         }
 
         @Override

@@ -4,6 +4,7 @@ import io.freshet.catalog.Catalog;
 import io.freshet.catalog.CatalogChange;
 import io.freshet.catalog.CatalogEntry;
 import io.freshet.catalog.Premise;
+import io.freshet.catalog.Property;
 import io.freshet.core.Heap;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -58,6 +59,7 @@ final class CatalogBudget {
         return change instanceof CatalogChange.DropView
                 || change instanceof CatalogChange.KeepDropped
                 || change instanceof CatalogChange.DropTable
+                || change instanceof CatalogChange.PlaceBirths
                 || change.endedSink().isPresent()
                 || change instanceof Premise
                 || (change instanceof CatalogChange.Replacing && !(change instanceof CatalogChange.ReplaceView));
@@ -71,7 +73,8 @@ final class CatalogBudget {
             Measured known = sizes.get(entry.key());
             int bytes = known != null && known.entry.equals(entry) ? known.bytes : ENTRIES.encode(entry).length;
             measured.put(entry.key(), new Measured(entry, bytes));
-            sum += bytes;
+            // There is only one, and a drop may add it.
+            sum += entry instanceof Property.NamesVersion ? 0 : bytes;
         }
         return sum;
     }

@@ -67,6 +67,7 @@ public final class Cluster {
     private final FailingRows failingRows = new FailingRows(this);
     private final StoppedReads stoppedReads = new StoppedReads(this);
     private final MinFrontiers minFrontiers = new MinFrontiers(this);
+    private final DueBirths births = new DueBirths(this);
     private final SettledNames names;
     private final long maxConnections;
     private final History history;
@@ -286,6 +287,10 @@ public final class Cluster {
 
     public JointCommits jointCommits() {
         return jointCommits;
+    }
+
+    public DueBirths births() {
+        return births;
     }
 
     public void requireSource(String source) {

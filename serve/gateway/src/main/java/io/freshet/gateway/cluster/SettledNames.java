@@ -125,7 +125,7 @@ public final class SettledNames {
     }
 
     /** Time starts again once the clocks have been set back and no view reads it. */
-    private Frontier withoutFutureTime(Frontier frontier) {
+    public Frontier withoutFutureTime(Frontier frontier) {
         Frontier heads = controller.heads();
         return frontier.has(Frontier.TIME)
                         && heads.has(Frontier.TIME)

@@ -91,6 +91,11 @@ final class LiveRoute {
                                             .distinct()
                                             .toList())
                             .thenCompose(_ -> cluster.names().awaitNames(job, terms.premises(), NameSearch.NONE))
+                            .thenCompose(_ -> cluster.births()
+                                    .placeFor(
+                                            job,
+                                            terms.premises(),
+                                            visitor.user().roleIn(catalog)))
                             .thenCompose(_ -> Events.open(
                                     job,
                                     exchange,

@@ -48,6 +48,8 @@ final class ViewRoutes {
                         .checkHistories(job, request.settings(), request::sources)
                         .thenCompose(_ ->
                                 cluster.names().awaitNames(job, request.terms().premises(), NameSearch.NONE))
+                        .thenCompose(_ -> cluster.births()
+                                .placeFor(job, request.terms().premises(), user.roleIn(request.catalog())))
                         .thenApply(_ -> request));
     }
 

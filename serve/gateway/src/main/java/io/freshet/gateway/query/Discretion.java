@@ -1,6 +1,7 @@
 package io.freshet.gateway.query;
 
 import io.freshet.catalog.Births;
+import io.freshet.catalog.Catalog;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.row.RowBatch;
@@ -8,8 +9,8 @@ import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.rows.RowSource;
-import io.freshet.gateway.statement.Planned;
 import io.freshet.mirror.contents.ErrorRows;
+import io.freshet.sql.bound.Prepared;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -29,10 +30,10 @@ public final class Discretion {
         this.hidesRows = hidesRows;
     }
 
-    public static Discretion of(Planned planned, long role) {
-        return planned.prepared().lookups().inlines()
-                ? new Discretion(() -> new Births(planned.catalog())
-                        .hideRows(planned.prepared().lookups().premises(), role))
+    public static Discretion of(Prepared statement, Catalog catalog, long role) {
+        return statement.lookups().inlines()
+                ? new Discretion(
+                        () -> new Births(catalog).hideRows(statement.lookups().premises(), role))
                 : NONE;
     }
 

@@ -102,7 +102,8 @@ final class Reads {
     }
 
     CompletableFuture<RowSource> select(Job job, Planned planned, Bindings bindings) {
-        Discretion discretion = Discretion.of(planned, session.caller.user().roleIn(planned.catalog()));
+        Discretion discretion = Discretion.of(
+                planned.prepared(), planned.catalog(), session.caller.user().roleIn(planned.catalog()));
         return namingRows(
                         job,
                         planned.query().views(),

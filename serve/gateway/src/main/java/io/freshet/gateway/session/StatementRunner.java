@@ -175,6 +175,15 @@ final class StatementRunner {
                 .thenCompose(
                         _ -> session.cluster.minFrontiers().checkHistories(job, session.settings, planned::sourcesRead))
                 .thenCompose(_ -> awaitNames(job, invocation, planned))
+                .thenCompose(_ -> planned.prepared().lookups().inlines()
+                                && !invocation.statement().isDefinition()
+                        ? session.cluster
+                                .births()
+                                .placeFor(
+                                        job,
+                                        planned.prepared().lookups().premises(),
+                                        session.caller.user().roleIn(planned.catalog()))
+                        : Futures.done())
                 .thenCompose(_ -> planned.prepared().statement() instanceof Bound.ModifyEach
                         ? session.transactions.withoutConflict(job, run)
                         : run.get());

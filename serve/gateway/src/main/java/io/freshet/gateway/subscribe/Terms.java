@@ -24,6 +24,7 @@ import io.freshet.sql.bound.Bound;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param heirs see {@link Trades#heirs}. A need passes to the heir of an object that is gone.
  * @param outputs what a plain view makes of each row; null if the rows are shown as they are
- * @param birth the least frontier that it may be shown, or resume from. See {@link Births}.
+ * @param birth gives the least frontier that it may be shown, or resume from. See {@link Births}.
  */
 public record Terms(
         List<Premise> premises,
@@ -40,7 +41,7 @@ public record Terms(
         List<ColumnDef> columns,
         @Nullable List<Expr> outputs,
         Viewpoint viewpoint,
-        Frontier birth,
+        Function<Catalog, Frontier> birth,
         Discretion discretion) {
     /** It computes constants, so call it where that may take long. */
     public static Terms of(
@@ -70,7 +71,7 @@ public record Terms(
                 List.of(),
                 null,
                 Viewpoint.together(parts.stream().map(Terms::viewpoint).toList()),
-                parts.stream().map(Terms::birth).reduce(Frontier.EMPTY, Frontier::join),
+                catalog -> parts.stream().map(part -> part.birth.apply(catalog)).reduce(Frontier.EMPTY, Frontier::join),
                 parts.stream().map(Terms::discretion).reduce(Discretion.NONE, Discretion::or));
     }
 
@@ -95,8 +96,9 @@ public record Terms(
                                 .map(output -> Constants.fix(output, bindings))
                                 .toList(),
                 Viewpoint.of(planned, statement, bindings, role + " " + searchPath, isLive),
-                new Births(planned.catalog()).least(planned.prepared().lookups().premises(), role),
-                Discretion.of(planned, role));
+                catalog ->
+                        new Births(catalog).least(planned.prepared().lookups().premises(), role),
+                Discretion.of(planned.prepared(), planned.catalog(), role));
     }
 
     /** For a materialized view under its full name. */
@@ -113,13 +115,17 @@ public record Terms(
                 view.columns(),
                 null,
                 Viewpoint.NONE,
-                Frontier.EMPTY,
+                _ -> Frontier.EMPTY,
                 Discretion.NONE);
     }
 
     /** What its first frontier must cover, if the client asks for this much. */
     public Frontier atLeast(Frontier wanted, Cluster cluster) {
-        return cluster.names().atLeast(premises, wanted.join(birth));
+        return cluster.names().atLeast(premises, wanted.join(birthIn(cluster)));
+    }
+
+    private Frontier birthIn(Cluster cluster) {
+        return cluster.names().withoutFutureTime(birth.apply(cluster.catalog()));
     }
 
     /** Whether the name that was found still stands for anything. */
@@ -184,7 +190,7 @@ public record Terms(
     @Nullable
     Frontier resumed(@Nullable Frontier shown, List<ViewDef> views, Cluster cluster) {
         Frontier after = cluster.history().resumed(viewpoint.resumed(shown), views);
-        if (after != null && !after.covers(birth)) {
+        if (after != null && !after.covers(birthIn(cluster))) {
             throw new SqlException(
                     SqlState.SNAPSHOT_TOO_OLD,
                     "cannot resume after \"" + after + "\": the role could not read the view as it is now");

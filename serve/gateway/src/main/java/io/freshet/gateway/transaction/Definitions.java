@@ -353,13 +353,14 @@ public final class Definitions {
     }
 
     CompletableFuture<Done> commit(Job job, @Nullable TransactionId id) {
-        return takeMomentForBirths(job)
-                .thenCompose(_ -> LockWaits.outlast(cluster, job, () -> {
+        return deferralOfBirths(job)
+                .thenCompose(deferral -> LockWaits.outlast(cluster, job, () -> {
                     if (!replaced.isEmpty()) {
                         // Its followers may have other plans by now.
                         var _ = catalog();
                     }
-                    return CatalogCommits.commit(cluster, job, guarded(), id, unreached::addAll);
+                    return CatalogCommits.commit(
+                            cluster, job, Lists.concat(guarded(), deferral), id, unreached::addAll);
                 }))
                 .exceptionallyCompose(failure -> (Futures.hasState(failure, SqlState.STATEMENT_COMPLETION_UNKNOWN)
                                 ? Futures.done()
@@ -374,11 +375,18 @@ public final class Definitions {
                 .thenCompose(_ -> replaced.awaitSwitch(job, CatalogChange.onlyReplace(guarded())));
     }
 
-    /** The log places a birth at its latest moments, which must have all that was committed before. */
-    private CompletableFuture<?> takeMomentForBirths(Job job) {
-        return new Births(overlaid).areDue()
-                ? Futures.attempt(() -> job.await(cluster.controller().takeMoment()))
-                : Futures.done();
+    /** The log places a birth at its latest moments, which must have all that was committed before. Sources that are behind must be awaited. */
+    private CompletableFuture<List<CatalogChange>> deferralOfBirths(Job job) {
+        if (!new Births(overlaid).areNewSince(base)) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        return Futures.attempt(() -> job.await(cluster.controller().takeMoment()))
+                .thenApply(moment -> {
+                    List<String> behind = overlaid.sources().stream()
+                            .filter(source -> !moment.frontier().has(source))
+                            .toList();
+                    return behind.isEmpty() ? List.of() : List.of(new CatalogChange.DeferBirths(behind));
+                });
     }
 
     /** Lets go of what was prepared for a commit that has not happened. */

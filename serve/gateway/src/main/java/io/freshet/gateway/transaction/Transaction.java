@@ -377,7 +377,7 @@ public final class Transaction implements ReadScope {
     @Override
     public Frontier birthOf(List<Premise> names) {
         Catalog committed = cluster.catalog();
-        return new Births(committed).least(names, user().roleIn(committed));
+        return cluster.names().withoutFutureTime(new Births(committed).least(names, user().roleIn(committed)));
     }
 
     @Override
@@ -555,9 +555,12 @@ public final class Transaction implements ReadScope {
 
     private CompletableFuture<Done> land(Job job, Definitions committed) {
         String source = Check.notNull(sources.target(), "the source");
-        return committed.fences().land(job, source).thenApply(position -> {
+        return committed.fences().land(job, source).thenCompose(position -> {
             recordCommit(position);
-            return Done.DONE;
+            // If this fails, the first reader does it.
+            return new Births(cluster.catalog()).await(source)
+                    ? Futures.attempt(() -> cluster.births().place(job, source)).handle((_, _) -> Done.DONE)
+                    : Futures.done();
         });
     }
 

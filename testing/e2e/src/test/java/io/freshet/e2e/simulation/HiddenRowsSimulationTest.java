@@ -2,6 +2,7 @@ package io.freshet.e2e.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.catalog.Births;
 import io.freshet.core.Frontier;
 import io.freshet.sim.Simulation;
 import java.time.Duration;
@@ -78,6 +79,24 @@ class HiddenRowsSimulationTest {
         assertThat(reader.rows).singleElement().asString().contains("plain");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoesOneWhoseRightCameWithTheRowsThatHide(boolean gatewayDies) {
+        scenario.lagReplicas(Duration.ofSeconds(5));
+        SqlClient migrator = SqlClient.patient(sim, gateways, "gateway-2");
+        List<SqlClient.Answer> answers = new ArrayList<>();
+        migrator.query("INSERT INTO a.closed VALUES (2); " + OPEN + "; GRANT SELECT ON open TO ana", answers::add);
+        sim.runUntil(() -> gatewayDies ? gateways.catalog().plainView("open").isPresent() : !answers.isEmpty());
+        sim.node("gateway-2").kill();
+        assertThat(new Births(gateways.catalog()).areDue()).isEqualTo(gatewayDies);
+
+        Map<String, Long> earlier = subscribe("").toMap();
+        assertThat(reader.rows).singleElement().asString().contains("plain");
+        earlier.merge("a", -1L, Long::sum);
+        assertThat(reader.run(declare("AFTER '" + Frontier.of(earlier) + "'")).state())
+                .isEqualTo("72000");
+    }
+
     @Test
     void soDoesAQuery() {
         scenario.lagReplicas(Duration.ofSeconds(5));
@@ -101,12 +120,29 @@ class HiddenRowsSimulationTest {
     }
 
     @Test
-    void aRightCanBeGrantedWhileEverySourceIsAway() {
+    void aRightThatIsGrantedWhileItsSourceIsAwayBeginsOnceThatIsBack() {
         run(OPEN);
         sim.network().cut((from, to) -> from.matches("[ab]-.*") != to.matches("[ab]-.*"));
         sim.runFor(Duration.ofSeconds(3));
 
         run("GRANT SELECT ON open TO ana");
+        assertThat(new Births(gateways.catalog()).await("a")).isTrue();
+        sim.network().heal();
+        sim.runFor(Duration.ofSeconds(5));
+        subscribe("");
+        assertThat(new Births(gateways.catalog()).areDue()).isFalse();
+    }
+
+    @Test
+    void timeIsPartOfABirth() {
+        run("CREATE MATERIALIZED VIEW timed AS SELECT * FROM a.loads WHERE now() > to_timestamp(depot)");
+        run("TABLE timed");
+        String earlier = String.valueOf(admin.run("SHOW freshet.frontier").value());
+        sim.runFor(Duration.ofSeconds(3));
+        run("CREATE VIEW open AS SELECT note FROM timed; GRANT SELECT ON open TO ana");
+
+        assertThat(reader.run(declare("AFTER '" + earlier + "'")).message()).contains("could not read");
+        subscribe("");
     }
 
     @Test
