@@ -45,4 +45,10 @@ replay.execute("SELECT pg_wal_replay_pause()")
 assert until(lambda: attempt(replay, "SELECT pg_get_wal_replay_pause_state()") == [("paused",)], 10)
 upstream.execute("UPDATE t SET note = 'mended'")
 got = first_read("pg")
-verdict(got != [("secret",)], f"the new reader got {got}")
+replay.execute("SELECT pg_wal_replay_resume()")
+later = attempt(
+    cluster.connect(user="reader_pg", password="x", options="-c statement_timeout=60s"), "SELECT note FROM plain_pg"
+)
+verdict(
+    got != [("secret",)] and later == [("mended",)], f"the new reader got {got}, and once the standby went on, {later}"
+)
