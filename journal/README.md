@@ -7,6 +7,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 
 - [The first version, and what changed since](first-version.md)
 - [What each release fixed](fixes-by-release.md)
+- [What 0.5.1 fixed, and what it left](fixing-0.5.0.md)
 - [The shape of the manual](shape-of-the-manual.md)
 - [Modules, words and repeated code](layout-and-words.md)
 - [Checks of the promises](promise-checks.md)
@@ -23,6 +24,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [When wrong clocks are put right](clocks-that-come-back.md)
 - [Leases and takeover](leases-and-takeover.md)
 - [Writes that landed after their error](late-writes.md)
+- [Evidence that a client is there](evidence-of-a-client.md)
 
 ## Sources, replication and storage
 
@@ -32,8 +34,11 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [Pipelines, and the highest rate](pipelines.md)
 - [A source whose partitions have no order](kafka-source.md)
 - [Half a million events a second](kafka-throughput.md)
+- [What a Kafka table can prove](kafka-evidence.md)
+- [Half a Kafka transaction](kafka-transactions.md)
 - [Append tables in bundles](append-tables.md)
 - [Rows that expire, and totals that don't](expiry.md)
+- [Expiry's own time](expirys-own-time.md)
 - [A built-in source for a running cluster](adding-a-source.md)
 - [Transactions on a serial primary](transactions.md)
 - [Savepoints that stay serializable](savepoints.md)
@@ -57,6 +62,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [Real moments of PostgreSQL clusters](postgres-moments.md)
 - [Who owns the hold](postgres-hold-ownership.md)
 - [Following DDL, one table at a time](postgres-ddl.md)
+- [A copy waits for its table's open writers](postgres-open-writers.md)
 - [Big transactions of PostgreSQL's](postgres-big-transactions.md)
 - [Capture as a state machine](capture-as-a-state-machine.md)
 - [Copying in chunks](capture-in-chunks.md)
@@ -71,6 +77,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [A stopped Freshet must not fill a server's disk](postgres-slot-limit.md)
 - [What a follower of PostgreSQL can't know](postgres-unfixable.md)
 - [A MySQL source](mysql-source.md)
+- [What proves a MySQL server's history](mysql-proof.md)
 - [A topic ends on the view's values for every consumer](kafka-aborted-records.md)
 - [What a sink may assume of its brokers](kafka-other-brokers.md)
 - [A sink goes by what its target holds now](sink-surveys.md)
@@ -98,6 +105,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [One switch at a time](one-switch-at-a-time.md)
 - [A name passes to another view at one moment](renaming-at-one-moment.md)
 - [Plain views, functions and owners](plain-views-and-owners.md)
+- [Where a right to a plain view begins](births.md)
 - [The system catalogs are complete, and computed from one image](system-catalogs.md)
 - [Swaps for an identical view, without guessing](open-trades.md)
 - [A cascade drops names, and only rows are kept](kept-views.md)

@@ -3,6 +3,10 @@
 The changelog held these lists until 0.5.0, when it had grown to 12,600 words. Each is true of its own release. [bugs/](bugs) has the story of each bug, and
 [the upgrade notes](../docs/reference/upgrade-notes.md) have the steps that still apply.
 
+## 0.5.1
+
+The changelog has them by kind. [What 0.5.1 fixed, and what it left](fixing-0.5.0.md) has how they were checked.
+
 ## 0.5.0
 
 - A commit that a cut had held back in a closed connection could land late. A gateway that was cut off now probes each client before its first commit.

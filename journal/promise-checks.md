@@ -18,6 +18,12 @@ Names in capitals are [the checker's checks](../testing/checker/README.md#promis
 [trials](../testing/checker/TRIALS.md). A verdict names the latest commit at which any of its evidence was taken, and [the runs](#the-runs) say what ran at each.
 For an open bug, it may be a commit at which the script was listed as open and not run again.
 
+## Towards 0.5.1
+
+A model that wrote none of the product ran 0.5.0 twice under load, with 58 faults and 235,000 commits in all, and judged its clients' record with a checker of its own.
+That record broke P4 and P19, and no other promise that it covered. Its scripts, and those of the other models that tested, are in [the bugs](../testing/bugs/README.md).
+No such run has been made on the fixed code, so the verdicts below are still those of 0.5.0.
+
 ## Release 0.5.0
 
 A model that wrote none of the product compared the manual with the list of promises, added P410 to P424, and gave the checker standing clients for the new features.

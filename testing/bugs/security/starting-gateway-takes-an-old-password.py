@@ -35,7 +35,8 @@ starts = writes = 0
 for turn in range(ROUNDS):
     time.sleep(1.5)
     cluster.kill(cluster.nodes(name="gateway-2")[0])
-    admin.execute(f"ALTER USER ana PASSWORD 'secret {turn + 1}'")
+    answer = attempt(admin, f"ALTER USER ana PASSWORD 'secret {turn + 1}'")
+    assert answer == [] or answer.startswith("40003 the transaction was committed"), answer
     sessions, stop = [], threading.Event()
     threads = [threading.Thread(target=keep_trying, args=(f"secret {turn}", sessions, stop)) for _ in range(3)]
     for thread in threads:

@@ -152,6 +152,8 @@ class MuteProxySimulationTest {
         sim.runFor(ofSeconds(3));
         sim.node("gateway-2").pause();
         voters.forEach(voter -> sim.node(voter).restart());
+        assertThat(scenario.acceptLoss("a").wasAny()).isFalse();
+
         succeed(one, "UPDATE a.kept SET v = 'new'");
 
         assertThat(release().state()).isEqualTo("57P03");
