@@ -11,6 +11,8 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -103,12 +105,18 @@ class MysqlTablesTest {
                         gateway.user(),
                         gateway.password())) {
             shop.write("CREATE TABLE t (id int PRIMARY KEY, state enum('idle')); INSERT INTO t VALUES (1, 'idle')");
-            shop.follow().assertSame("SELECT id FROM $.t");
-            for (String labels : List.of("'idle', 'a'", "'idle', 'a', 'b'", "'c', 'idle'")) {
-                shop.write("ALTER TABLE t MODIFY state enum(" + labels + ")");
-                assertThat(Shop.rows(session, "SELECT id FROM labelled.t WHERE state = 'idle'"))
-                        .containsExactly("1");
-            }
+            servers.second().catchUpWith(servers.first());
+            shop.follow(servers.second()).assertSame("SELECT id FROM $.t");
+            shop.awaitStatus("decoding_server", ":" + servers.second().port());
+            // The query is planned while the replica holds the DDL back.
+            servers.second().rows("STOP REPLICA SQL_THREAD");
+            shop.write("ALTER TABLE t MODIFY state enum('idle', 'moving')");
+            CompletableFuture<Void> resumed = CompletableFuture.runAsync(
+                    () -> servers.second().rows("START REPLICA"),
+                    CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
+            assertThat(Shop.rows(session, "SELECT id FROM labelled.t WHERE state = 'idle'"))
+                    .containsExactly("1");
+            resumed.join();
         }
     }
 
