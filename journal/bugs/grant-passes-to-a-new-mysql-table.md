@@ -9,6 +9,8 @@
 **Fix.** From version 8 a table gets a new identity whenever its name may have passed on, with the old one as a namesake. Views follow that, and grants only by `REATTACH`. A table that comes by a renaming gets no default that an earlier one lacked.
 A new snapshot searches the log that it passes over for such statements, so that `RESYNC` keeps grants. Carrying the identity along with a renamed table would have views follow a migration tool's old table.
 
+A model testing the fix found two more ways back to a revoked default: `REATTACH` for a table that was seen ahead of its renaming, and a renaming while the table was left out. Both are closed.
+
 It costs a `REATTACH` after each swap, and after a restore.
 
 **Tests.** `MysqlTablesTest.aGrantStaysWithItsTableUntilItIsReattached` and `aDefaultPrivilegeThatWasRevokedDoesNotComeBackByRenaming`.

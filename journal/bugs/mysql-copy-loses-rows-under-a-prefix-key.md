@@ -15,6 +15,9 @@
 | Rows straight from `HANDLER` | It gives floats with six digits, and no invisible columns. |
 | `IN` lists for enums | They give ranges, but `EXPLAIN` showed a sort of all the rest once only the last label was left. |
 
+Our first lookups took many keys at once, and a model testing the fix found that the server then scans the table if a value is longer than its prefix. Those keys now get a query each, sent together.
+It also found that an empty label makes two keys look alike, so such a key goes by ranges.
+
 `HANDLER` can't show an invisible column of the key either. Such a table is compared with no index, which is right and slow.
 
 **Tests.** `MysqlTablesTest.aCopyHasEveryRowUnderAnyKey`.

@@ -8,6 +8,8 @@
 
 **Fix.** After every statement, and on connecting, each table's shape is compared with the catalog's, whatever the text says. The text only adds doubt, for what leaves a shape as it was. It is now converted by the server, and parted under the session's `sql_mode`.
 
+A model testing the fix found that latin1 also parts words at a no-break space. A statement with one outside quotes now doubts every table.
+
 InnoDB's table ids would show a `TRUNCATE` without any text, but take `PROCESS`, which no user of 0.5.0 has granted. Doubting every table whose name is anywhere in the text would copy a table at each `REFERENCES` to it.
 
 DDL in other databases, and statements such as `ANALYZE`, now cost four queries of the catalog. Those of a backlog share them.

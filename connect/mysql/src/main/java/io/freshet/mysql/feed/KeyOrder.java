@@ -25,7 +25,8 @@ interface KeyOrder {
 
     /**
      * The server finds a range in its index only if the index has the order of the comparisons. A prefix sorts otherwise than its whole
-     * value, and enums and sets have no ranges. Those are walked, unless the walk can't see a column of the key.
+     * value, and enums and sets have no ranges. Those are walked, unless the walk can't see a column of the key, or shows two values
+     * alike, as with an empty label.
      *
      * @param mostBytes that a walk may pass
      */
@@ -42,9 +43,12 @@ interface KeyOrder {
                 && !kinds.contains(Column.Kind.SET)
                 && !kinds.subList(0, kinds.size() - 1).contains(Column.Kind.ENUM);
         String name = Session.identifier(database) + "." + Session.identifier(table.name());
-        return hasRanges || parts.stream().anyMatch(part -> part.getLast().contains("INVISIBLE"))
+        return hasRanges
+                        || table.keyColumns().stream()
+                                .anyMatch(column -> column.labels().contains(""))
+                        || parts.stream().anyMatch(part -> part.getLast().contains("INVISIBLE"))
                 ? new KeyRanges(session, table, name + (hasPrefix ? " t USE INDEX ()" : " t FORCE INDEX (PRIMARY)"))
-                : new KeyWalk(session, table, name, mostBytes);
+                : new KeyWalk(session, table, name, hasPrefix, mostBytes);
     }
 
     static String expressions(List<Column> columns) {

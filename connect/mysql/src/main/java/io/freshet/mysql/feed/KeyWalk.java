@@ -21,12 +21,13 @@ import org.jspecify.annotations.Nullable;
 final class KeyWalk implements KeyOrder {
     private static final Duration LONGEST = Duration.ofSeconds(5);
 
-    /** The server scans the whole table for a query whose ranges take over 8 MB. */
-    private static final int LOOKUP_CHARS = 32 << 10;
+    /** So much fits in a socket's buffer. The server would also scan the whole table for a query whose ranges take over 8 MB. */
+    private static final int LOOKUP_CHARS = 16 << 10;
 
     private final Session session;
     private final Followed table;
     private final String name;
+    private final boolean hasPrefix;
     private final int mostBytes;
     private final List<Column> key;
     private final long deadline = System.nanoTime() + LONGEST.toNanos();
@@ -34,7 +35,8 @@ final class KeyWalk implements KeyOrder {
     private long bytes;
     private long found;
 
-    KeyWalk(Session session, Followed table, String name, int mostBytes) {
+    KeyWalk(Session session, Followed table, String name, boolean hasPrefix, int mostBytes) {
+        this.hasPrefix = hasPrefix;
         this.session = session;
         this.table = table;
         this.name = name;
@@ -88,22 +90,27 @@ final class KeyWalk implements KeyOrder {
 
     /** Reads the rows of some keys from this one on, and gives the place of the next. */
     private int lookUp(int first, Session.RowReader rows) throws IOException {
-        StringJoiner any = new StringJoiner(" OR ");
+        String select =
+                SELECT + KeyOrder.expressions(table.keptColumns()) + " FROM " + name + " FORCE INDEX (PRIMARY) WHERE ";
+        List<String> conditions = new ArrayList<>();
         int next = first;
-        for (; next < keys.size() && any.length() < LOOKUP_CHARS; next++) {
+        for (int chars = 0; next < keys.size() && chars < LOOKUP_CHARS; next++) {
             StringJoiner all = new StringJoiner(" AND ");
             for (int part = 0; part < key.size(); part++) {
                 all.add(Session.identifier(key.get(part).name()) + " = "
                         + keys.get(next).get(part));
             }
-            any.add(all.toString());
+            conditions.add(all.toString());
+            chars += all.length() + (hasPrefix ? select.length() : 0);
         }
         if (first > 0 && System.nanoTime() - deadline > 0) {
             throw new Chunks.Refusal(Cause.TOO_BIG, "its rows take too long");
         }
-        session.each(
-                SELECT + KeyOrder.expressions(table.keptColumns()) + " FROM " + name + " FORCE INDEX (PRIMARY) WHERE "
-                        + any,
+        // It also scans the table for several keys at once, if one is longer than its prefix.
+        session.eachOfAll(
+                hasPrefix
+                        ? conditions.stream().map(select::concat).toList()
+                        : List.of(select + String.join(" OR ", conditions)),
                 row -> {
                     found++;
                     rows.read(row);

@@ -52,7 +52,8 @@ final class Statement {
             return Optional.of(Effect.NO_DOUBT);
         }
         if (!readable || !tokens.isWhole()) {
-            return Optional.of(words.matches("(drop|rename|alter) .*") ? Effect.ANYTHING : Effect.ON_ALL_ROWS);
+            return Optional.of(
+                    words.matches("[ \u00A0]*(drop|rename|alter)[ \u00A0].*") ? Effect.ANYTHING : Effect.ON_ALL_ROWS);
         }
         return isOfHost() ? Optional.empty() : Optional.of(effectOfReadable());
     }

@@ -59,7 +59,7 @@ final class Tokens {
         }
     }
 
-    /** False if there are too many, or a quote is left open. */
+    /** False if there are too many, a quote is left open, or it is not clear where a word ends. */
     boolean isWhole() {
         return whole;
     }
@@ -97,7 +97,8 @@ final class Tokens {
         } else if (token.group("skipped") == null && token.group("opening") == null) {
             String plain = token.group().toLowerCase(Locale.ROOT);
             all.add(new Token(plain, plain));
-            whole = !"'\"`".contains(plain);
+            // Some character sets have the no-break space part words, and others don't.
+            whole = !"'\"`".contains(plain) && plain.indexOf('\u00A0') < 0;
         }
         whole &= all.size() < MOST;
     }

@@ -95,6 +95,20 @@ public final class Session implements AutoCloseable {
     /** The reader is made for the names of the columns. */
     public void eachNamed(String sql, Function<List<String>, RowReader> readers) throws IOException {
         send(sql);
+        read(readers);
+    }
+
+    /** Sends all before it reads any answer, so those before the last must be short enough for a socket's buffer. */
+    public void eachOfAll(List<String> queries, RowReader reader) throws IOException {
+        for (String sql : queries) {
+            send(sql);
+        }
+        for (int left = queries.size(); left > 0; left--) {
+            read(_ -> reader);
+        }
+    }
+
+    private void read(Function<List<String>, RowReader> readers) throws IOException {
         long columns = Packets.packed(packets.next());
         if (columns < 0) {
             throw new IOException("the server asks for a file");

@@ -89,7 +89,7 @@ public record Describer(SourceDef source, boolean logsCascades) {
                     tables.add(described);
                 }
             } catch (Unfit e) {
-                leftOut.add("table " + name + " is left out, because " + e.getMessage());
+                leftOut.add(Tables.leftOutBecause(name) + e.getMessage());
             }
         }
         return new Tables(kept.revision(), tables, leftOut);

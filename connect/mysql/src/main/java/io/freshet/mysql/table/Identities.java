@@ -42,6 +42,11 @@ public record Identities(Catalog catalog, SourceDef source, Predicate<String> va
         return catalog.roles().all().stream().anyMatch(role -> role.grants().containsKey(relation));
     }
 
+    /** For a table that may have had any name so far. */
+    Identities suspecting() {
+        return new Identities(catalog, source, _ -> true);
+    }
+
     /** Before version 8 a table's identity is its name's. */
     boolean lapses(String name) {
         return ClusterVersion.spoken() >= 8 && vacated.test(name);
@@ -82,7 +87,11 @@ public record Identities(Catalog catalog, SourceDef source, Predicate<String> va
     private List<Long> namesakesOf(String name, @Nullable Upstream was) {
         List<Long> namesakes = new ArrayList<>();
         if (was != null) {
-            namesakes.add(was.relation());
+            // One that was never whole may have been seen ahead of its renaming, and taken for new, with a new table's
+            // defaults.
+            if (was.replaces() || was.copiedAt() != Upstream.COPYING) {
+                namesakes.add(was.relation());
+            }
             was.namesakes().stream().filter(each -> hasGrants(each, catalog)).forEach(namesakes::add);
         } else {
             catalog.properties(Property.Departed.class)

@@ -44,7 +44,8 @@ public record Tables(long revision, List<Followed> all, List<String> leftOut) im
                         .map(table -> {
                             Followed last = known.get(table.name());
                             return last == null
-                                    ? identities.give(table, null, false)
+                                    ? (leavesOut(table.name()) ? identities.suspecting() : identities)
+                                            .give(table, null, false)
                                     : last.id() == table.id() ? last : replacing(last.table(), table, identities);
                         })
                         .toList(),
@@ -101,6 +102,16 @@ public record Tables(long revision, List<Followed> all, List<String> leftOut) im
     @Override
     public byte[] encode() {
         return CODEC.encode(this);
+    }
+
+    /** How {@link #leftOut} begins its reason for a table. */
+    static String leftOutBecause(String table) {
+        return "table " + table + " is left out, because ";
+    }
+
+    private boolean leavesOut(String table) {
+        String start = leftOutBecause(table);
+        return leftOut.stream().anyMatch(reason -> reason.startsWith(start));
     }
 
     private static Followed renewed(Followed table, @Nullable Followed last, boolean forgotten, Identities identities) {

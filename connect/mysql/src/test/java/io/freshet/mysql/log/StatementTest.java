@@ -58,6 +58,7 @@ class StatementTest {
             shop  | CREATE TABLE a LIKE b                                          | a
             shop  | CREATE SPATIAL INDEX i ON a (x)                                | rebuilt a
             shop  | ALTER TABLE b COMMENT 'open                                    | a b vacated a b
+            shop  | TRUNCATE TABLE\u00A0a                                          | a b
             shop  | SAVEPOINT `a`                                                  | none
             """)
     void aStatementDoubtsWhatItMayHaveChanged(String database, String text, String expected) {
