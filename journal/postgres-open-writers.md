@@ -33,7 +33,7 @@ locked the earlier writers out, and no entry or type has changed since. Without 
 
 The ledger's edition could have had every source take a new snapshot, during which all its views wait. Most tables can't have met the bug: those of a snapshot, whose slot waited, and those with no
 type of the user's, no entry that is younger than the publication, and no partitions under their name. The others are copied afresh, at the raise. The snapshot's position was never kept, so it is taken from a table that the publication has listed from the start, and that was never copied afresh.
-Without such a table, all that are in doubt are copied.
+Without such a table, all that are in doubt are copied, unless the ledger shows no DDL at all since the snapshot.
 
 ## Two mistakes
 

@@ -58,6 +58,9 @@ final class SpanningWrites {
      * position was not kept. It is that of a table which the publication has listed since it was made, and which was never copied afresh.
      */
     static List<Followed> mayHaveMissed(TableMapping ledger) {
+        if (ledger.altered() == null) {
+            return List.of();
+        }
         long oldest = ledger.tables().stream()
                 .mapToLong(SpanningWrites::sinceOf)
                 .min()

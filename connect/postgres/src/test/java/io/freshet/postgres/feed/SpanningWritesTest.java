@@ -60,6 +60,9 @@ class SpanningWritesTest {
         assertThat(SpanningWrites.mayHaveMissed(ledger(added)))
                 .as("with nothing to date it by")
                 .containsExactly(added);
+        assertThat(SpanningWrites.mayHaveMissed(new TableMapping(1, PUBLICATION, List.of(added), null, List.of())))
+                .as("with no change since the snapshot")
+                .isEmpty();
     }
 
     @Test
@@ -74,7 +77,8 @@ class SpanningWritesTest {
     }
 
     private static TableMapping ledger(Followed... tables) {
-        return new TableMapping(1, PUBLICATION, List.of(tables), null, List.of());
+        return new TableMapping(1, PUBLICATION, List.of(tables), null, List.of())
+                .after(new TableMapping.Alteration(200, null), 0);
     }
 
     private static Followed followed(Layout.Table table, long since) {

@@ -135,13 +135,30 @@ class UsersRowsTest {
                 assertThat(SinkTrial.run(report, "SELECT count(*) FROM retyped"))
                         .containsExactly("2");
             }
+            awaitEqual("retyped");
+
+            // This one begins once the sink has waited, and before the table is rewritten.
+            target(
+                    "ALTER TABLE retyped ADD own text, ADD made int GENERATED ALWAYS AS (1) STORED",
+                    "UPDATE retyped SET own = repeat(E'\\t\\n', 2000000)");
+            awaitEqual("retyped");
+            try (Connection report = server.connect()) {
+                try (Connection reader = server.connect()) {
+                    reader.createStatement().execute("BEGIN; LOCK retyped IN ACCESS SHARE MODE");
+                    target("ALTER TABLE counted ALTER v TYPE float8");
+                    server.await("EXISTS (SELECT FROM pg_locks WHERE mode = 'AccessExclusiveLock' AND NOT granted)");
+                    report.createStatement().execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+                }
+                assertThat(SinkTrial.run(report, "SELECT count(*) FROM retyped WHERE length(own) = 4000000"))
+                        .containsExactly("2");
+            }
             for (String change : List.of(
                     "v TYPE numeric USING v + 0.5",
                     "v TYPE boolean USING v > 2",
                     "k TYPE uuid USING md5(k::text)::uuid")) {
                 target("ALTER TABLE counted ALTER " + change);
-                eventually(() -> assertThat(target("SELECT r::text FROM retyped r ORDER BY k"))
-                        .isEqualTo(target("SELECT r::text FROM counted r ORDER BY k")));
+                eventually(() -> assertThat(target("SELECT (k, v)::text FROM retyped ORDER BY k"))
+                        .isEqualTo(target("SELECT (k, v)::text FROM counted ORDER BY k")));
             }
         } finally {
             trial.sql("DROP SOURCE counts CASCADE");
