@@ -35,6 +35,11 @@ The ledger's edition could have had every source take a new snapshot, during whi
 type of the user's, no entry that is younger than the publication, and no partitions under their name. The others are copied afresh, at the raise. The snapshot's position was never kept, so it is taken from a table that the publication has listed from the start, and that was never copied afresh.
 Without such a table, all that are in doubt are copied, unless the ledger shows no DDL at all since the snapshot.
 
+## Old minor versions
+
+On PostgreSQL 16.4, a row that was inserted after the spanning transaction had committed was never sent. Decoding that transaction fills the sender's caches from the old catalog, and only from 16.9 and 17.5 on does the server clear them again.
+Nothing in the stream shows it. So `CREATE SOURCE` refuses the earlier ones. Starting the stream again once the slot is past the wait might serve them, and was not built. A source that already follows one goes on.
+
 ## Two mistakes
 
 A model testing the fix found both.

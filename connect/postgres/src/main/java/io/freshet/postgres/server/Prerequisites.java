@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -26,11 +27,16 @@ public final class Prerequisites {
 
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final int OLDEST_VERSION = 16;
+
+    /** Before these, a transaction that was open across DDL leaves the sender's caches out of date, and later commits are lost. */
+    private static final Map<Integer, Integer> FIRST_SOUND_MINORS = Map.of(16, 9, 17, 5);
+
     /** For decoding, for the checks beside it, and for watching the server; twice over while a leader is replaced. */
     private static final int SENDERS = 4;
 
     private static final String FACTS = """
             SELECT current_setting('server_version_num')::int / 10000 AS version, pg_is_in_recovery() AS standby,
+                   current_setting('server_version_num')::int % 10000 AS minor,
                    current_setting('wal_level') = 'logical' AS logical, current_setting('hot_standby_feedback')::bool AS feedback,
                    current_setting('primary_slot_name') <> '' AS physical_slot,
                    current_setting('synchronous_standby_names') AS synchronous,
@@ -184,6 +190,12 @@ public final class Prerequisites {
                 facts.getInt("version") >= OLDEST_VERSION,
                 label + " runs PostgreSQL " + facts.getInt("version") + ": upgrade it to " + OLDEST_VERSION
                         + " or later");
+        int sound = FIRST_SOUND_MINORS.getOrDefault(facts.getInt("version"), 0);
+        if (facts.getInt("minor") < sound) {
+            (isNew ? problems : notices)
+                    .add(label + " may not send a table's changes after ALTER PUBLICATION: upgrade it to PostgreSQL "
+                            + facts.getInt("version") + "." + sound + " or later");
+        }
         require(
                 facts.getBoolean("standby") != isPrimary,
                 label + (isPrimary ? " is a standby" : " is not in recovery, so it is no standby"));
