@@ -10,6 +10,10 @@ Scripts: `wrong/sink-that-widens-a-column-shows-readers-an-empty-table` and `han
 That is left out where something would notice: a trigger, a rule, a foreign key or a subscriber. Such a reader then gets no frontier and no rows (`wrong/reader-that-begins-during-a-retyping-finds-a-referred-table-empty`).
 Values that can't be cast are given up, since a load follows.
 
+**Two mistakes**, which a model testing the fix found. Any failure of the `ALTER`, even a lock's timeout, was taken for a missing cast, and under a key that deleted every row with the user's columns
+(`lost/retyping-that-meets-a-lock-deletes-the-users-columns`). Now only a refusal that lasts counts, and rows go only if they hold nothing but the view.
+And `COPY` checks constraints that are `NOT VALID`, which stopped the sink (`hang/retyping-stops-at-a-constraint-that-is-not-valid`). It now does without the frozen rows if the server refuses them.
+
 | Not chosen | Why |
 | --- | --- |
 | Wait under the table's lock | The reader then waits for the sink. And a snapshot is taken before its statement waits for a lock, so there are always older ones. |

@@ -219,7 +219,8 @@ public final class PostgresTarget implements Target {
             return survey;
         }
         return session.patiently(() -> {
-            FrozenRows.refill(survey.table(), session);
+            // The server checks each row anew, which an old one may fail.
+            var _ = session.connection().isAccepted(() -> FrozenRows.refill(survey.table(), session));
             return survey.with(TargetTable.of(session.layout().orElseThrow(ProgressRow::moved), columns));
         });
     }

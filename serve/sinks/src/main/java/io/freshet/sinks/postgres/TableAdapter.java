@@ -53,20 +53,31 @@ record TableAdapter(TableSession session, TableLayout layout, DigestRow.@Nullabl
         });
     }
 
-    /** Values that can't be converted are given up, since a load follows. It would delete every row under a key that can't be. */
+    /** Values that can't be converted are given up, since a load follows. Under a key, so are their rows, if those hold nothing of the user's. */
     private void retype(String name, String type, boolean isKey, boolean isAllWritten) throws SQLException {
         String column = Session.identifier(name);
         String alter = "ALTER TABLE %s ALTER %s TYPE %s USING ".formatted(layout.quoted(), column, type);
-        if (session.connection().attempt(alter + column + "::" + type)) {
+        if (isAccepted(alter + column + "::" + type)) {
             return;
         }
         if (!isKey) {
-            var _ = session.connection().attempt(alter + "NULL");
-        } else if (isAllWritten && !layout.isReferredTo()) {
-            var _ = session.connection()
-                    .attempt(TableGuard.pass(layout.quoted()) + "; DELETE FROM " + layout.quoted() + "; " + alter
-                            + "NULL");
+            var _ = isAccepted(alter + "NULL");
+        } else if (isAllWritten && holdsOnlyTheView()) {
+            var _ = isAccepted(
+                    TableGuard.pass(layout.quoted()) + "; DELETE FROM " + layout.quoted() + "; " + alter + "NULL");
         }
+    }
+
+    private boolean isAccepted(String sql) throws SQLException {
+        return session.connection().isAccepted(() -> session.connection().execute(sql));
+    }
+
+    private boolean holdsOnlyTheView() {
+        return !layout.isReferredTo()
+                && !layout.hasTriggers()
+                && !layout.hasRules()
+                && layout.attributes().stream()
+                        .allMatch(each -> each.isGenerated() || ColumnDef.indexOf(view.all(), each.name()) >= 0);
     }
 
     /** By the columns' names. */

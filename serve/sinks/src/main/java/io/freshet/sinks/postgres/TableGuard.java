@@ -180,10 +180,13 @@ final class TableGuard {
         }
     }
 
-    /** The condition that this is not the server's cluster, if the role may ask. A physical copy has the same oids. */
+    /**
+     * The condition that this is a subscription's write on another cluster, if the role may ask. A physical copy has the same oids. The table itself
+     * is on another cluster after {@code pg_upgrade}.
+     */
     private String isAnotherCluster() throws SQLException {
         return connection.holds("has_function_privilege('pg_catalog.pg_control_system()', 'EXECUTE')")
-                ? SYSTEM + " <> "
+                ? "current_setting('session_replication_role') = 'replica' AND " + SYSTEM + " <> "
                         + connection
                                 .query("SELECT " + SYSTEM, row -> row.getLong(1))
                                 .getFirst()

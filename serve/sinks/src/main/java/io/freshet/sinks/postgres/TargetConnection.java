@@ -88,6 +88,14 @@ final class TargetConnection {
     /** A login costs the server a process, and it may have many sinks. */
     private static final Duration ADDRESS_PERIOD = Duration.ofSeconds(5);
 
+    /** What is not supported, a value, a constraint, a dependent object, a right or a cast, a limit, and what a user's function raises. */
+    private static final List<String> LASTING_CLASSES = List.of("0A", "22", "23", "2B", "42", "54", "P0");
+
+    @FunctionalInterface
+    interface Statements {
+        void run() throws SQLException;
+    }
+
     private record Setting(String name, String value) {}
 
     /** Reads the row that a result stands on. */
@@ -233,11 +241,28 @@ final class TargetConnection {
         return attempt(sql, TargetConnection::isConflict).map(TargetConnection::failure);
     }
 
+    /**
+     * Says whether the server took all of it. If it refused for a reason that lasts, the transaction goes on without it. A lock or a full disk
+     * says nothing of the statements, so those are thrown.
+     */
+    boolean isAccepted(Statements statements) throws SQLException {
+        return attempt(statements, TargetConnection::isLasting).isEmpty();
+    }
+
+    private static boolean isLasting(SQLException failure) {
+        return LASTING_CLASSES.stream().anyMatch(String.valueOf(failure.getSQLState())::startsWith);
+    }
+
     private Optional<SQLException> attempt(String sql, Predicate<SQLException> isExpected) throws SQLException {
+        return attempt(() -> execute(sql), isExpected);
+    }
+
+    private Optional<SQLException> attempt(Statements statements, Predicate<SQLException> isExpected)
+            throws SQLException {
         begin();
         Savepoint before = connection.setSavepoint();
         try {
-            execute(sql);
+            statements.run();
             connection.releaseSavepoint(before);
             return Optional.empty();
         } catch (SQLException e) {

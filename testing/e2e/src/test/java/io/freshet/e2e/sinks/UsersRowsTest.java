@@ -152,17 +152,30 @@ class UsersRowsTest {
                 assertThat(SinkTrial.run(report, "SELECT count(*) FROM retyped WHERE length(own) = 4000000"))
                         .containsExactly("2");
             }
-            for (String change : List.of(
-                    "v TYPE numeric USING v + 0.5",
-                    "v TYPE boolean USING v > 2",
-                    "k TYPE uuid USING md5(k::text)::uuid")) {
-                target("ALTER TABLE counted ALTER " + change);
-                eventually(() -> assertThat(target("SELECT (k, v)::text FROM retyped ORDER BY k"))
-                        .isEqualTo(target("SELECT (k, v)::text FROM counted ORDER BY k")));
-            }
+
+            target("ALTER TABLE retyped ADD CHECK (own = '' OR v IS NULL OR k > 1) NOT VALID");
+            target("ALTER TABLE counted ALTER k TYPE bigint");
+            awaitRetyped("bigint");
+            target(
+                    "ALTER TABLE retyped DROP CONSTRAINT retyped_check",
+                    "ALTER TABLE counted ALTER v TYPE boolean USING v > 1");
+            eventually(
+                    () -> assertThat(target("SELECT v FROM retyped ORDER BY k")).containsExactly("f", "t"));
+
+            target("ALTER TABLE counted ALTER k TYPE uuid USING md5(k::text)::uuid");
+            trial.awaitReason("retyped", "can't hold every uuid");
+            assertThat(target("SELECT count(own) FROM retyped")).containsExactly("2");
+            eventually(() -> target("ALTER TABLE retyped DROP own"));
+            awaitRetyped("uuid");
         } finally {
             trial.sql("DROP SOURCE counts CASCADE");
         }
+    }
+
+    private static void awaitRetyped(String key) throws Exception {
+        eventually(() ->
+                assertThat(target("SELECT pg_typeof(k)::text FROM retyped")).containsExactly(key, key));
+        awaitEqual("retyped");
     }
 
     @Test
