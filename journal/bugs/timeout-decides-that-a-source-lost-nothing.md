@@ -7,7 +7,7 @@ Scripts: `lost/source-forgets-a-commit-while-its-witness-is-paused`, `lost/sourc
 **Cause.** A source in doubt waited 2 s for the gateways. And after 1 s without the controller it took the word of replicas that had never had the commit, beside gateways that had restarted and forgotten it.
 
 **Fix.** It waits until every gateway has testified or left. Without the controller it also needs every gateway to have run since a trusted primary answered it. Replicas then vouch for all that views have read, and gateways for all that clients were told.
-A source that has never served waits for no gateway, which the controller knows by having no bookmark of it. An empty log is not enough, since an old copy may be empty. Nor is a missing bookmark, as a model testing this showed: the controller also gives one up after a loss.
+A source that has never served waits for no gateway, which the controller knows by having no bookmark of it. An empty log is not enough, since an old copy may be empty. Nor is a missing bookmark, as a model testing this showed: the controller gives one up after a loss, and may have none of a source that no view reads. So the log must not have ended a doubt before, either.
 
 | option | why not |
 | --- | --- |

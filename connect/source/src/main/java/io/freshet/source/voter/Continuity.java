@@ -54,6 +54,10 @@ final class Continuity {
     private final Feeds feeds;
     private final Testimonies gateways;
     private final long startNanos;
+
+    /** Whether an earlier primary has ended a doubt. Its commits may be missing from a log that has none. */
+    private final boolean hasServed;
+
     private final Timer settling;
     private final Set<Runnable> waiting = new LinkedHashSet<>();
     private Doubt doubt;
@@ -80,6 +84,7 @@ final class Continuity {
         this.gateways = new Testimonies(env, group);
         this.startNanos = env.nanoTime();
         this.doubt = database.doubt();
+        this.hasServed = doubt == Doubt.NONE && database.point().sequence() > 0;
         Doubt own = ownDoubt();
         if (own.compareTo(doubt) > 0) {
             doubt = own;
@@ -139,7 +144,7 @@ final class Continuity {
         turns++;
         if (bookmark == null || group.continues(bookmark)) {
             controller = Verdict.CONTINUES;
-            if (bookmark == null && isNew() && doubt == Doubt.UNPROVEN) {
+            if (bookmark == null && isNew() && !hasServed && doubt == Doubt.UNPROVEN) {
                 // It has never served, and a new cluster's gateways start last. A bookmark that was given up leaves a
                 // worse doubt.
                 gateways.waive();
