@@ -14,7 +14,7 @@ Several fixes need a new record or a new meaning, so the version went up once, a
 | Speak three versions | It keeps every branch of version 6, and bugs that can't be mended there. |
 | **Refuse it while it runs, and convert its folders after a stop** | Chosen. It is the path of [version 5](dropping-version-5.md). Raising it with 0.5.0's command first avoids the stop. |
 
-**A mistake.** Deleting the cases of version 6 also took assertions from three tests that had nothing to do with it. A model that checked the replaced tests found that, and they were restored.
+**A mistake.** Deleting the cases of version 6, and moving tables to the heap, took more from three tests than those changes called for. A model that checked the replaced tests found that, and they were restored.
 
 ## What the fixes cost
 

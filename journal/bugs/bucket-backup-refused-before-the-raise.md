@@ -8,4 +8,4 @@ A model testing the operator's tools found it.
 
 **Fix.** No cluster runs at version 6 any more, so the refusal is gone.
 
-**Test.** None: its script needed that version, and went with it.
+**Test.** `promise/backup-to-a-bucket-is-refused-before-the-raise`, which now starts from 0.5.0.
