@@ -138,7 +138,8 @@ final class Proof {
                 Mark at = claim.at;
                 if (!Wire.isFine(end.errorCode())) {
                     continue;
-                } else if (end.endOffset() >= 0 && end.endOffset() < at.next()) {
+                }
+                if (end.endOffset() >= 0 && end.endOffset() < at.next()) {
                     claim.onVerdict.accept(new Lost(at, end.endOffset(), claim.epoch() < claim.leader.epoch()));
                 } else if (at.next() > 0 && at.epoch() > claim.leader.epoch()) {
                     claim.onVerdict.accept(new Lost(at, at.next(), false));
@@ -234,7 +235,8 @@ final class Proof {
             Anchor anchor = Check.notNull(asked.get(claim), "the anchor");
             if (!Wire.isFine(first.errorCode())) {
                 continue;
-            } else if (first.offset() < 0
+            }
+            if (first.offset() < 0
                     || first.offset() >= claim.at.next()
                     || first.timestamp() <= anchor.latestMillis()) {
                 prove(claim, anchor);
