@@ -32,4 +32,7 @@ def restored_by(launcher, name):
 
 
 own, earlier = restored_by(later, "own"), restored_by("./freshet", "earlier")
-verdict(own == [[(2,)]] * 2 and "speaks only versions" in earlier, f"its own build gives {own}, and the earlier one {earlier}")
+verdict(
+    own == [[(2,)]] * 2 and "speaks only versions" in earlier,
+    f"its own build gives {own}, and the earlier one {earlier}",
+)
