@@ -23,7 +23,7 @@ None of it has been timed. From the designs:
 | Fix | Cost |
 | --- | --- |
 | [Voters' tables on the heap](bugs/new-primary-has-its-tables-in-files.md) | About 2.5 GB at Lumen's size. |
-| No timeout vouches for a restarted source | If most voters restart while a gateway is away, the source waits for an operator. Four simulations that did just that gained an `accept-loss` step, which must find no loss. |
+| No timeout vouches for a restarted source | If most voters restart while a gateway is away, the source waits for an operator. Four simulations that did just that gained an `accept-loss` step, which must find no loss. In one it first came too early, and the test passed with its guarded logic off. |
 | [Evidence of a client](evidence-of-a-client.md) | A round trip for a commit after a quiet second. |
 | [Expiry's own time](expirys-own-time.md) | Expiry is late after a stop of every machine, until `accept-time`. |
 | [MySQL's proof](mysql-proof.md) | Copies load the primary, and more events cost a snapshot. |
@@ -33,6 +33,9 @@ None of it has been timed. From the designs:
 
 Every group of fixes had new bugs, and some were worse than what they replaced. A sink took a lock's timeout for a missing cast and deleted its rows. A check for restored brokers stopped healthy compacted topics.
 A copy of MySQL became quadratic. So a fix that nobody else has tried is only a guess.
+
+One such loss stays. Since MySQL's tables are copied from the primary, a replica whose rows have drifted can leave out part of a later statement. 0.5.0 copied that replica's wrong rows from the start, so the change was kept.
+The only sound fix that we see is to read the log on the primary too.
 
 ## Not tried by anybody but their authors
 

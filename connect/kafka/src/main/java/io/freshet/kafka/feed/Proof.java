@@ -236,9 +236,7 @@ final class Proof {
             if (!Wire.isFine(first.errorCode())) {
                 continue;
             }
-            if (first.offset() < 0
-                    || first.offset() >= claim.at.next()
-                    || first.timestamp() <= anchor.latestMillis()) {
+            if (first.offset() < 0 || first.offset() >= claim.at.next() || first.timestamp() <= anchor.latestMillis()) {
                 prove(claim, anchor);
             } else if (claim.anchor() != null) {
                 claim.onVerdict.accept(new Lost(claim.at, first.offset(), false));

@@ -152,9 +152,11 @@ class MuteProxySimulationTest {
         sim.runFor(ofSeconds(3));
         sim.node("gateway-2").pause();
         voters.forEach(voter -> sim.node(voter).restart());
+        List<SqlClient.Answer> later = new ArrayList<>();
+        one.query("UPDATE a.kept SET v = 'new'", later::add);
         assertThat(scenario.acceptLoss("a").wasAny()).isFalse();
-
-        succeed(one, "UPDATE a.kept SET v = 'new'");
+        sim.runUntil(() -> !later.isEmpty());
+        assertThat(later.getFirst().state()).isNull();
 
         assertThat(release().state()).isEqualTo("57P03");
         assertThat(succeed(one, "SELECT v FROM a.kept")).isEqualTo("new");
