@@ -46,4 +46,4 @@ A model testing the fix found both.
 
 - At first any table with no later entry and no type dated the snapshot. One that is created under `FOR ALL TABLES`, or rewritten, in the very migration that did the damage looks the same (`wrong/raise-leaves-rows-of-a-spanning-transaction-unrepaired`).
 - The locks were looked for on the table's present leaves, and a partition that is being detached is none of them (`wrong/transaction-that-spans-a-concurrent-detach-leaves-its-rows`).
-  While any detachment is pending, only the proof by ids counts. A table with no partition left waits too, though it has nothing to read.
+  While any detachment is pending, only the proof by ids counts. A table with no partition left [needed another fix](bugs/last-partitions-detach-leaves-its-writers-rows.md).

@@ -7,3 +7,5 @@ Script: `hang/restart-trusts-a-capture-node-that-left-its-source-unopened`, whic
 **Cause.** A node with a nearly full disk always said `ready`, so that `up` would end. `up` has since got an exception of its own.
 
 **Fix.** It is ready only if it has opened every source, and each has caught up.
+
+**A replaced test.** `CaptureSimulationTest.nodesThatStartOnFullDisks…` asserted the bug. It now asserts that such nodes aren't ready, that `up` excuses them, and that all are ready once there is room.

@@ -149,10 +149,11 @@ final class Senders {
         Followed table = tables.get(oid);
         Relation relation = Check.notNull(relations.get(oid), "the relation's description");
         List<String> names = namesNow(relation.names(), fields.get(oid));
+        // If a table is kept leaf by leaf, a change under its own name is of a partition that it doesn't have.
         boolean fits = names != null
                 && names.containsAll(table.keyOf(oid))
                 && hasTypes(table.published(), names, relation.types())
-                && (table.published().leaf(oid).isEmpty() || logsKey(table, names, relation));
+                && (table.published().leaf(oid).isEmpty() ? !table.isByLeaf() : logsKey(table, names, relation));
         return new Sender(
                 table,
                 fits && names != null ? table.encoderFor(oid, names) : null,

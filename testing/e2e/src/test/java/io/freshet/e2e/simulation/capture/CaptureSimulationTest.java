@@ -3,9 +3,11 @@ package io.freshet.e2e.simulation.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.capture.CaptureNode;
 import io.freshet.catalog.CatalogChange;
 import io.freshet.catalog.SourceDef;
 import io.freshet.runtime.Node;
+import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.SimNode;
 import java.time.Duration;
@@ -62,14 +64,17 @@ class CaptureSimulationTest {
         }
         run.sim.runFor(Duration.ofSeconds(5));
         assertThat(nodes.subList(withRoom, nodes.size()))
-                .allSatisfy(node ->
-                        assertThat(node.instance(Node.class).status().detail()).contains("disk is nearly full"));
+                .extracting(node -> node.instance(Node.class).status())
+                .allSatisfy(status -> assertThat(status.detail()).contains("disk is nearly full"))
+                .allMatch(CaptureNode::lacksRoom, "excused by `up`")
+                .noneMatch(NodeStatus::ready);
         for (SimNode node : nodes) {
             assertThat(node.isRunning()).isTrue();
-            assertThat(node.instance(Node.class).status().ready()).isTrue();
             node.disk().setCapacity(Long.MAX_VALUE);
         }
         run.awaitCopies();
+        run.sim.runUntil(() -> nodes.stream()
+                .allMatch(node -> node.instance(Node.class).status().ready()));
     }
 
     @Test
