@@ -9,3 +9,5 @@ Script: `hang/restart-trusts-a-capture-node-that-left-its-source-unopened`, whic
 **Fix.** It is ready only if it has opened every source, and each has caught up.
 
 **A replaced test.** `CaptureSimulationTest.nodesThatStartOnFullDisks…` asserted the bug. It now asserts that such nodes aren't ready, that `up` excuses them, and that all are ready once there is room.
+
+**Cost.** `restart` and `/readyz` now wait until there is room, or the source is dropped.

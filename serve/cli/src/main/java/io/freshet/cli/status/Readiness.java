@@ -39,11 +39,9 @@ public final class Readiness implements AutoCloseable {
     public Optional<String> whyNotServing(Predicate<NodeSpec> wanted) {
         ClusterConfig config = admin.config();
         Map<String, NodeStatus> statuses = admin.statuses();
-        // A source that one capture node has no room to open may keep the others waiting until an operator acts.
-        boolean stuck = statuses.values().stream().anyMatch(CaptureNode::lacksRoom);
         List<NodeSpec> nodes = config.nodes().stream()
                 .filter(wanted)
-                .filter(node -> !(stuck && node.role() == Role.CAPTURE && statuses.containsKey(node.name())))
+                .filter(node -> !isExcused(node, statuses))
                 .toList();
         return whyNotReady(nodes.stream().map(NodeSpec::name).toList(), statuses)
                 .or(() -> nodes.stream()
@@ -52,6 +50,13 @@ public final class Readiness implements AutoCloseable {
                         .filter(group -> !hasLeader(group, statuses))
                         .findFirst()
                         .map(group -> String.join(", ", group) + " have no leader"));
+    }
+
+    /** A source that one capture node has no room to open may keep the others waiting until an operator acts. */
+    public static boolean isExcused(NodeSpec node, Map<String, NodeStatus> statuses) {
+        return node.role() == Role.CAPTURE
+                && statuses.containsKey(node.name())
+                && statuses.values().stream().anyMatch(CaptureNode::lacksRoom);
     }
 
     /** What is amiss with the first of these nodes that is not ready. */

@@ -3,15 +3,17 @@ package io.freshet.e2e.simulation.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.freshet.capture.CaptureNode;
 import io.freshet.catalog.CatalogChange;
 import io.freshet.catalog.SourceDef;
+import io.freshet.cli.status.Readiness;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.SimNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,10 +66,17 @@ class CaptureSimulationTest {
         }
         run.sim.runFor(Duration.ofSeconds(5));
         assertThat(nodes.subList(withRoom, nodes.size()))
-                .extracting(node -> node.instance(Node.class).status())
-                .allSatisfy(status -> assertThat(status.detail()).contains("disk is nearly full"))
-                .allMatch(CaptureNode::lacksRoom, "excused by `up`")
-                .noneMatch(NodeStatus::ready);
+                .allSatisfy(node ->
+                        assertThat(node.instance(Node.class).status().detail()).contains("disk is nearly full"));
+        Map<String, NodeStatus> statuses = run.sim.config().names(Role.CAPTURE).stream()
+                .collect(Collectors.toMap(
+                        name -> name,
+                        name -> run.sim.node(name).instance(Node.class).status()));
+        assertThat(statuses.values()).noneMatch(NodeStatus::ready);
+        assertThat(run.sim.config().nodes())
+                .filteredOn(node -> node.role() == Role.CAPTURE)
+                .hasSameSizeAs(nodes)
+                .allMatch(node -> Readiness.isExcused(node, statuses), "excused by `up`");
         for (SimNode node : nodes) {
             assertThat(node.isRunning()).isTrue();
             node.disk().setCapacity(Long.MAX_VALUE);
