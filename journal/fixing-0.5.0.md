@@ -43,5 +43,3 @@ The only sound fix that we see is to read the log on the primary too.
 - The bounds on a step of expiry, and the commands' and agents' lists of voters.
 - The repair of PostgreSQL tables at the raise, in its last form, and the concurrent `DETACH`.
 - The fixes for rolled-back and uncommitted columns, and for rollups of whole rows. The tests of the last two were not seen to fail without their fixes, though their scripts were.
-
-`crash/compressed-backlog-kills-the-capture-nodes` no longer kills a node, but did not end within its own limit on a busy machine, so it counts as open.
