@@ -11,3 +11,5 @@
 **Test.** `RecordDecoderTest`, `KafkaFormatsTest`, `wrong/avro-decimal-whose-scale-is-a-string-is-a-hundred-times-too-big.py` and the two `promise/avro-*.py`.
 
 **Cost.** None.
+
+**Also shown by** `promise/avro-field-whose-alias-differs-in-case-makes-every-record-bad` and `promise/avro-schema-with-a-hyphen-in-its-namespace-makes-every-record-bad`.

@@ -14,3 +14,5 @@ At first the images took the first turns. A model testing that showed four of th
 **Test.** The script, which pauses the command.
 
 **Cost.** With over four Kafka sources, some images wait for their turn, and a change of leader meanwhile fails the backup.
+
+**Also shown by** `promise/slow-backup-of-four-topics-outlasts-its-moment`.

@@ -20,3 +20,5 @@ and its hooks pass `--existing`. The order also tells the command that the clust
 **Cost.** Who uses `init --identity` without the chart must run `apply` once. A second `helm install` with the kept secret and no volumes does found a new cluster.
 
 **Test.** `HistoryTest.aControllerThatNeedsFoundingBeginsOnEmptyFoldersOnlyOnAnOrder`, in `base/consensus`.
+
+**Also shown by** `promise/identity-file-bars-the-way-back-before-the-raise`.

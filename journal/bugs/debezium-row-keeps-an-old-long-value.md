@@ -11,3 +11,5 @@
 **Test.** `StampsTest`, `TopicLossesTest`, and the two `wrong/*-a-debezium-row-with-an-old-long-value.py`.
 
 **Cost.** A few bytes in each Debezium row, from cluster version 8. After a hole, values fail that it didn't change, since a hole doesn't say whose records it had.
+
+**Also shown by** `wrong/added-partitions-leave-a-debezium-row-with-an-old-long-value` and `wrong/compaction-leaves-a-debezium-row-with-an-old-long-value`.

@@ -14,3 +14,5 @@ A model testing the fix found two more ways back to a revoked default: `REATTACH
 It costs a `REATTACH` after each swap, and after a restore.
 
 **Tests.** `MysqlTablesTest.aGrantStaysWithItsTableUntilItIsReattached` and `aDefaultPrivilegeThatWasRevokedDoesNotComeBackByRenaming`.
+
+**Shown by** `security/grant-passes-to-a-new-mysql-table-of-the-same-name`, `security/renamed-mysql-table-is-reopened-by-default-privileges`, `security/mysql-table-renamed-while-left-out-regains-a-revoked-default` and `security/reattach-opens-a-renamed-mysql-table-that-was-seen-early`.

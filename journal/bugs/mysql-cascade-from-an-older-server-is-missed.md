@@ -9,3 +9,5 @@
 **Fix.** An update or delete without the flag `USE_SQL_FOREIGN_KEY_F` has the cascading tables copied afresh, or left out while the primary replicates.
 
 **Tests.** `MysqlTablesTest.cascadesThatAnOlderServerBeganLeaveTheirTableOut`.
+
+**Shown by** `wrong/cascade-that-mysql-9-replicates-from-8-is-missed`.

@@ -9,3 +9,5 @@
 **Fix.** Each batch waits until the primary has executed all of it, and a primary whose GTIDs shrink counts as out of sight. [The design](../mysql-proof.md) has the options and costs.
 
 **Tests.** `MysqlMishapsTest`, with `WAITING_COMMIT`, `DUMP_RESTORED` and `FOREIGN_SERIES`.
+
+**Shown by** `wrong/commit-that-waits-for-a-semisync-replica-is-shown`, `wrong/dump-restored-on-a-running-mysql-goes-unnoticed` and `hang/second-channel-on-a-mysql-replica-stalls-its-source`.

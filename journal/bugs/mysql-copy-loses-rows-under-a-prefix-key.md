@@ -21,3 +21,5 @@ It also found that an empty label makes two keys look alike, so such a key goes 
 `HANDLER` can't show an invisible column of the key either. Such a table is compared with no index, which is right and slow.
 
 **Tests.** `MysqlTablesTest.aCopyHasEveryRowUnderAnyKey`.
+
+**Shown by** `lost/mysql-copy-loses-rows-under-a-key-that-is-a-prefix`, `hang/mysql-key-that-begins-with-an-enum-is-never-copied`, `hang/mysql-key-with-an-empty-label-is-never-copied` and `hang/mysql-copy-under-a-prefix-key-scans-the-table-for-each-few-rows`.

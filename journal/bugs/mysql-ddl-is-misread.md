@@ -15,3 +15,5 @@ InnoDB's table ids would show a `TRUNCATE` without any text, but take `PROCESS`,
 DDL in other databases, and statements such as `ANALYZE`, now cost four queries of the catalog. Those of a backlog share them.
 
 **Tests.** `StatementTest`, `MysqlTablesTest.aShapeThatChangedUnseenIsFoundAtTheNextStatement` and `ddlIsReadInItsClientsCharacterSet`, and the seeds of `MysqlMishapsTest`.
+
+**Shown by** `wrong/line-of-two-dashes-hides-mysql-ddl`, `wrong/comment-after-drop-database-hides-it`, `wrong/mysql-ddl-in-another-character-set-is-missed`, `wrong/no-break-space-hides-a-mysql-truncate` and `hang/mysql-table-stays-gone-after-a-failover-undid-its-drop`.

@@ -9,3 +9,5 @@
 **Fix.** A ledger covers every transaction since the snapshot, the last one is found in the log's own order, and a crash of a primary that doesn't sync gives a new snapshot. See [the design](../mysql-proof.md).
 
 **Tests.** `MysqlMishapsTest`, with `SKIPPED_COMMIT`, `FOLDER_RESTORED` and `UNSYNCED_CRASH`.
+
+**Shown by** `wrong/mysql-commit-that-a-recovery-skips-stays`, `wrong/mysql-restore-goes-unnoticed-behind-a-second-series` and `wrong/mysql-crash-erases-rows-that-its-log-keeps`.

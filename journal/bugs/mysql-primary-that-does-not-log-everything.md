@@ -9,3 +9,5 @@
 **Fix.** Any `binlog-do-db` or `binlog-ignore-db` is refused. A primary that is seen with one, or with no log, makes the source's log invalid, so a new snapshot follows once it is mended.
 
 **Tests.** `MysqlTablesTest.aServerThatLeavesStatementsOutOfItsLogIsRefused`, and `lost/mysql-that-ran-without-its-log-is-followed-again.py`.
+
+**Also shown by** `wrong/mysql-with-binlog-do-db-misses-qualified-ddl`.

@@ -9,3 +9,5 @@
 **Fix.** Copies come from the primary. A replica's log is read only for what it received while it was watched, with its filters read after each batch, and an empty transaction is read from the primary. See [the design](../mysql-proof.md).
 
 **Tests.** `MysqlMishapsTest`, with `FILTER` and `FOLDER_RESTORED`.
+
+**Shown by** `wrong/mysql-resync-copies-erased-commits-from-a-replica`, `wrong/filter-on-a-mysql-replica-loses-commits` and `lost/mysql-servers-that-spell-a-table-differently-lose-its-commits`.

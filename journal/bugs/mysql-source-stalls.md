@@ -9,3 +9,5 @@
 **Fix.** The set is also parted after a thread's number, tables go by their ids, and chunks' sessions have `net_write_timeout = 5`.
 
 **Tests.** `GtidsTest`, `hang/each-ddl-stalls-a-mysql-source-of-many-tables.py` and `promise/paused-capture-node-keeps-mysql-writers-behind-ddl.py`.
+
+**Also shown by** `hang/two-series-of-gtids-at-once-break-the-stream`.

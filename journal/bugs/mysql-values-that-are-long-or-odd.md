@@ -9,3 +9,5 @@
 **Fix.** A long row is read value by value, and those that don't fit are passed over. Conversions count what they would give before they give it. A budget in the query was set aside, since it has the server write each JSON value out several times.
 
 **Tests.** `MysqlTablesTest.onlyTheValuesThatDoNotFitInARowFail`, and the tables of `MysqlMishapsTest`.
+
+**Shown by** `crash/mysql-value-that-grows-in-conversion-kills-capture`, `hang/mysql-row-of-over-40-mb-is-never-copied` and `wrong/mysql-set-with-an-empty-member-gains-a-comma`.

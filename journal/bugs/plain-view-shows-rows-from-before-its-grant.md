@@ -9,3 +9,5 @@
 **Test.** `HiddenRowsSimulationTest`, [the script of a migration](../../testing/bugs/security/made-up-frontier-shows-rows-that-the-grants-own-transaction-hid.py), [`made-up-frontier-shows-rows-from-before-a-plain-view`](../../testing/bugs/security/made-up-frontier-shows-rows-from-before-a-plain-view.py) and [`new-plain-view-shows-hidden-rows-while-replicas-lag`](../../testing/bugs/security/new-plain-view-shows-hidden-rows-while-replicas-lag.py).
 
 **Cost.** It needs cluster version 8. Such a grant takes one more moment, and its role waits while the views beneath are behind the grant.
+
+**Also shown by** `security/earlier-time-shows-rows-from-before-a-grant` and `security/new-reader-of-a-plain-view-sees-old-rows-while-a-standby-lags`.

@@ -21,3 +21,5 @@ It gives its changes only when the step ends, which is after the last round. The
 **Stored rows.** A new build computes every view again and compares it with the store's, so the upgrade mends such a view.
 
 **Test.** The views from `in_range` on in `views/recursion.txt`, which `ViewFilesTest` compares with PostgreSQL. Without the fix, `covering` failed in step 32.
+
+**Also shown by** `wrong/upgrade-keeps-views-that-the-last-release-got-wrong`.

@@ -9,3 +9,5 @@
 **Fix.** Such a query keeps its text, and is bound from that if any of those types has changed. That costs one more parse, only then.
 
 **Tests.** `MysqlTablesTest.aQueryThatWasNeverPreparedOutlivesANewLabel`.
+
+**Shown by** `promise/select-after-a-new-mysql-label-says-cached-plan`.

@@ -23,3 +23,5 @@ And `COPY` checks constraints that are `NOT VALID`, which stopped the sink (`han
 **Test.** `UsersRowsTest.aColumnChangesItsTypeOnlyOnceNoReaderHasTheFrontier`.
 
 **Cost.** A long transaction on the target delays the sink after such a migration. The table is locked while it is written three times, and passes once through the gateway.
+
+**Also shown by** `lost/key-that-gets-another-type-loses-the-users-columns`.

@@ -22,3 +22,5 @@ or `accept-loss` does without it. Its error names the gateway. If gateways have 
 **Tests.** In `WitnessSimulationTest`: `nothingIsAnsweredHoweverLongTheGatewayThatKnowsIsSilent`, `replicasThatLaggedDoNotVouchForACommitThatTheGatewaysHaveForgotten` and
 `aSourceThatLostNothingGoesOnAtItsNextPositionWhenTheSilentGateway`. Two older tests there relied on the second bug to write on old folders. They now lose a commit whose answer no gateway got.
 The simulations' stand-ins for gateways never testified, so every seed that restarted most voters stalled until they did.
+
+**Also shown by** `lost/source-that-is-put-back-empty-waits-for-no-gateway`.

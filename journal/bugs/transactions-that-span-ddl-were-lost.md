@@ -14,3 +14,5 @@ such a transaction left a null, an excluded row or an old label, with the primar
 **Test.** `PostgresSpanningTest` deals each kind of such DDL a table's shape, writes, a prepared or plain commit, and an outage. `SpanningWritesTest` has the two judgements.
 
 **Cost.** A new table, or one whose entry or type has changed, can be read only once its open writers have ended. Its copy begins a few round trips later.
+
+**Also shown by** `lost/upgrade-leaves-a-table-without-the-writes-that-an-earlier-release-missed`.

@@ -11,3 +11,5 @@
 **Test.** `LossesTest`, `TopicLossesTest`, the two `wrong/upsert-table-misses-a-delete-*.py`, `wrong/retention-that-is-raised-in-an-outage-hides-missed-deletes.py` and `wrong/one-wrong-clock-hides-a-missed-delete.py`.
 
 **Cost.** A topic that keeps deletes for under a second stops its source whenever the cleaner gets ahead of it by that much.
+
+**Also shown by** `wrong/upsert-table-misses-a-delete-in-a-partition-that-it-has-not-read` and `wrong/upsert-table-misses-a-delete-that-is-cleaned-within-a-second`.

@@ -9,3 +9,5 @@
 **Fix.** Divergence is looked for among all writable servers, a group's series counts as each member's own, and a leader never goes back to a former primary beside another that takes writes, until it has seen that one step down. Groups with several primaries are refused.
 
 **Tests.** `SurveyTest`, and `MysqlMishapsTest` with `OLD_PRIMARY_RETURNS`.
+
+**Shown by** `wrong/old-mysql-primary-that-comes-back-is-followed` and `wrong/mysql-group-that-elects-a-primary-leaves-views-on-the-old-one`.
