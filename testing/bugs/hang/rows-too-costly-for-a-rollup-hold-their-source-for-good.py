@@ -3,7 +3,7 @@
 Promise: P84 and P37, and docs/guides/expiry.md: such a row "stays, past its time, and the others go on".
 Steps: a rollup counts the items of a JSON text. Twelve rows of 2.8 MB come due. From 30 s later, one client commits to another table for 15 s.
   In the control, which comes first, the same rows are stored but not due.
-Expected: commits as in the control. 0.5.0 lets the rows go, and is quick again.
+Expected: commits as in the control.
 Got: 57 commits in place of 7,000, until the rows are deleted by hand.
 Cause (read): `Folding.Step.addEach` spends its whole effort on the leader's loop before it gives a row up, and nothing remembers that. `Pass` puts the
   next look off by 250 microseconds for each stuck row, which suits only rows that fail at once.
