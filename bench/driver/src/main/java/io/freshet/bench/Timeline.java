@@ -154,6 +154,7 @@ final class Timeline implements AutoCloseable, Stage.Notes {
 
     private void tick() {
         Tick tick = run.meters().tick();
+        WorstWaits.Millis commits = run.meters().worstCommits().take();
         hasBacklog = Math.max(tick.commitP99Ms(), tick.readP99Ms()) > QUEUEING_MILLIS;
         if (run.meters().window().contains(Clock.now())) {
             Second second = new Second(seconds.size() + 1L, tick);
@@ -167,8 +168,13 @@ final class Timeline implements AutoCloseable, Stage.Notes {
             WorstWaits.Millis waits = run.meters().worstWaits().take();
             worstWhileLosingMs = Math.max(worstWhileLosingMs, waits.stayed());
             out.printf(
-                    "losing %4.0f s  stayed %5.0f  resumed %5.0f ms | %s%n",
-                    Clock.secondsSince(run.meters().window().start()), waits.stayed(), waits.resumed(), tick.line());
+                    "losing %4.0f s  stayed %5.0f  resumed %5.0f ms | commits stayed %5.0f  resumed %5.0f ms | %s%n",
+                    Clock.secondsSince(run.meters().window().start()),
+                    waits.stayed(),
+                    waits.resumed(),
+                    commits.stayed(),
+                    commits.resumed(),
+                    tick.line());
         } else if (seconds.isEmpty()) {
             out.println("warm-up " + tick.line());
         }

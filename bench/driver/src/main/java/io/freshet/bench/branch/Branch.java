@@ -40,9 +40,6 @@ public final class Branch {
     private static final Duration CATCH_UP_LIMIT = Duration.ofMinutes(3);
     private static final Duration SECOND = Duration.ofSeconds(1);
 
-    /** Half as many as a driver has on a loop, since these loops are all that the machine has to do. */
-    private static final int SUBSCRIBERS_PER_LOOP = 1000;
-
     private final Line line;
     private final Note.Brief brief;
     private final Run run;
@@ -73,11 +70,8 @@ public final class Branch {
             throw new BenchException("this cluster file lacks some of the driver's gateways");
         }
         int count = brief.audiences().stream().mapToInt(List::size).sum();
-        this.audiences = new Audiences(
-                run,
-                new Gateways(usable, Map.of()).losing(brief.losing()),
-                Math.ceilDiv(count, SUBSCRIBERS_PER_LOOP),
-                () -> knownUntil);
+        this.audiences =
+                new Audiences(run, new Gateways(usable, Map.of()).losing(brief.losing()), count, () -> knownUntil);
     }
 
     /** Waits for the driver at this address, and returns when it has the branch's report. */

@@ -14,21 +14,19 @@ final class Audience {
 
     private final Run run;
     private final Gateways gateways;
+    private final SubscriberLoop home;
     private final EventLoop loop;
-    private final Timings timings;
     private final ViewFreshness freshness;
     private final List<Subscriber> subscribers = new ArrayList<>();
     private final AtomicInteger started = new AtomicInteger();
     private final AtomicInteger reconnects = new AtomicInteger();
     private boolean hasLeft;
-    private String lastText = "";
-    private Frontier lastFrontier = Frontier.EMPTY;
 
-    Audience(Run run, Gateways gateways, Timings timings, List<Desk> desks, int firstGateway) {
+    Audience(Run run, Gateways gateways, SubscriberLoop home, List<Desk> desks, int firstGateway) {
         this.run = run;
         this.gateways = gateways;
-        this.loop = timings.loop();
-        this.timings = timings;
+        this.home = home;
+        this.loop = home.loop();
         this.freshness = run.meters().watch(desks.getFirst().view());
         for (int i = 0; i < desks.size(); i++) {
             boolean isSampled = i < SAMPLED && run.history() != null;
@@ -82,20 +80,15 @@ final class Audience {
     }
 
     Timings timings() {
-        return timings;
+        return home.timings();
     }
 
     ViewFreshness freshness() {
         return freshness;
     }
 
-    /** The subscribers get the same frontier one after another, so it is parsed once. */
     Frontier parseFrontier(String text) {
-        if (!text.equals(lastText)) {
-            lastFrontier = Frontier.parse(text).withoutLabels();
-            lastText = text;
-        }
-        return lastFrontier;
+        return home.parseFrontier(text);
     }
 
     /** Without the probe's frontiers, nobody can tell which commits a frontier added. */

@@ -8,39 +8,51 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The subscribers that one process holds, and their loops. */
 public final class Audiences implements AutoCloseable {
     /** More logins at once than this could overflow a listener's queue. */
     private static final int MAX_STARTING = 400;
 
+    /** A step brings all of a loop's subscribers a line at once, and the last is read when the others have been. */
+    private static final int SUBSCRIBERS_PER_LOOP = 1000;
+
+    private static final int LOOPS_PER_TIMINGS = 4;
     private static final Duration START_LIMIT = Duration.ofMinutes(2);
 
     private final Run run;
     private final Gateways gateways;
     private final Loops loops;
     private final List<Timings> timings;
+    private final List<SubscriberLoop> homes;
     private final List<Audience> all = new ArrayList<>();
     private int count;
 
     /** @param knownUntil the time up to which the run's meters have every acknowledgement */
-    public Audiences(Run run, Gateways gateways, int loopCount, LongSupplier knownUntil) {
+    public Audiences(Run run, Gateways gateways, int subscribers, LongSupplier knownUntil) {
+        int loopCount = Math.ceilDiv(subscribers, SUBSCRIBERS_PER_LOOP);
         this.run = run;
         this.gateways = gateways;
         this.loops = LoopWatch.watched("subscriber", loopCount, run.meters().lateness());
-        this.timings =
-                loops.all().stream().map(loop -> new Timings(loop, knownUntil)).toList();
+        this.timings = Stream.generate(() -> new Timings(knownUntil, run.supervisor()))
+                .limit(Math.ceilDiv(loopCount, LOOPS_PER_TIMINGS))
+                .toList();
+        this.homes = IntStream.range(0, loopCount)
+                .mapToObj(index -> new SubscriberLoop(loops.all().get(index), timings.get(index % timings.size())))
+                .toList();
     }
 
     /** Returns when every subscriber has its first frontier. */
     public void subscribe(List<List<Desk>> byView, SplittableRandom random, Progress progress) {
         for (List<Desk> ofView : byView) {
             awaitStarted(count - MAX_STARTING, progress);
-            Timings onLoop = timings.get(random.nextInt(timings.size()));
+            SubscriberLoop home = homes.get(random.nextInt(homes.size()));
             Audience audience = new Audience(
                     run,
                     gateways,
-                    onLoop,
+                    home,
                     ofView,
                     random.nextInt(gateways.shared().size()));
             all.add(audience);
@@ -74,6 +86,7 @@ public final class Audiences implements AutoCloseable {
     @Override
     public void close() {
         loops.close();
+        timings.forEach(Timings::close);
     }
 
     private void awaitStarted(int least, Progress progress) {

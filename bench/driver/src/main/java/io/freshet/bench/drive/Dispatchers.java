@@ -31,7 +31,6 @@ import org.postgresql.PGConnection;
 
 /** Everyone who watches the views: subscribers with a connection each, and their SELECTs. */
 public final class Dispatchers implements AutoCloseable {
-    private static final int SUBSCRIBERS_PER_LOOP = 2000;
     private static final Duration RESTART_LIMIT = Duration.ofMinutes(10);
     private static final int SAMPLED_READS = 300;
     private static final int POPULAR_ONE_IN = 4;
@@ -56,7 +55,7 @@ public final class Dispatchers implements AutoCloseable {
         this.views = new ArrayList<>(
                 run.copy().views(workload).stream().map(Workload.View::name).toList());
         this.count = count;
-        this.audiences = new Audiences(run, gateways, Math.ceilDiv(count, SUBSCRIBERS_PER_LOOP), () -> Long.MAX_VALUE);
+        this.audiences = new Audiences(run, gateways, count, () -> Long.MAX_VALUE);
         this.readerLoop = LoopWatch.watched("reader", 1, run.meters().lateness());
     }
 

@@ -7,11 +7,13 @@ import io.freshet.bench.wire.Pool;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Which gateways the clients use. */
@@ -78,16 +80,36 @@ public final class Gateways {
         return shared.get(turn % shared.size());
     }
 
-    /** A blocking connection to the gateway whose turn it is or, if that one has left, the next. */
+    /** A blocking connection to the gateway whose turn it is or, if that one has left, the next that hasn't. */
     Connection connect(int turn) throws SQLException {
-        try {
-            return pick(turn).connect();
-        } catch (SQLException e) {
-            if (!hasFailed(pick(turn))) {
-                throw e;
+        for (int next = turn; ; next++) {
+            try {
+                return pick(next).connect();
+            } catch (SQLException e) {
+                if (!hasFailed(pick(next)) || next == turn + shared.size() - 1) {
+                    throw e;
+                }
             }
-            return pick(turn + 1).connect();
         }
+    }
+
+    /**
+     * A blocking connection to any gateway that takes one. Those that may have left come last, since a machine that is gone refuses
+     * nothing, and takes ten seconds to give up on.
+     */
+    Connection connectToAny(int turn) throws SQLException {
+        SQLException failure = new SQLException("no gateway takes a connection", "08001");
+        for (Endpoint gateway : IntStream.range(turn, turn + shared.size())
+                .mapToObj(this::pick)
+                .sorted(Comparator.comparing(this::hasFailed))
+                .toList()) {
+            try {
+                return gateway.connect();
+            } catch (SQLException e) {
+                failure = e;
+            }
+        }
+        throw failure;
     }
 
     Optional<Duration> silence() {

@@ -74,6 +74,7 @@ final class Settler implements AutoCloseable {
         this.sources = sources;
         this.run = run;
         this.gateways = gateways;
+        this.gateway = run.copy().number() - 1;
         this.thread = Thread.ofPlatform()
                 .name("settler")
                 .daemon()
@@ -201,7 +202,7 @@ final class Settler implements AutoCloseable {
         if (positions.isEmpty()) {
             return;
         }
-        try (Connection connection = gateways.pick(gateway).connect();
+        try (Connection connection = gateways.connectToAny(gateway);
                 Statement sql = connection.createStatement()) {
             connection.setNetworkTimeout(Runnable::run, READ_TIMEOUT_MILLIS);
             for (int from = 0, to = 0; from < positions.size(); from = to) {

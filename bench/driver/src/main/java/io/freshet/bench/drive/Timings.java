@@ -1,49 +1,56 @@
 package io.freshet.bench.drive;
 
 import io.freshet.bench.measure.Clock;
-import io.freshet.bench.wire.Loops;
-import io.netty.channel.EventLoop;
-import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 
-/** Holds the timing of one loop's arrivals back, in order, until the acknowledgements that came before them are known. */
-final class Timings {
-    private static final long RETRY_NANOS = 10 * Clock.MILLISECOND;
+/**
+ * A thread that works out the waits of some loops' subscribers, so that a loop only notes when each frontier arrived. It takes the
+ * arrivals in order, each once the acknowledgements that came before it are known.
+ */
+final class Timings implements AutoCloseable {
+    private static final long PERIOD_NANOS = 5 * Clock.MILLISECOND;
 
     private record Arrival(long time, Runnable timing) {}
 
-    private final EventLoop loop;
     private final LongSupplier knownUntil;
-    private final Queue<Arrival> waiting = new ArrayDeque<>();
+    private final Queue<Arrival> waiting = new ConcurrentLinkedQueue<>();
+    private final Thread thread;
 
-    Timings(EventLoop loop, LongSupplier knownUntil) {
-        this.loop = loop;
+    Timings(LongSupplier knownUntil, Supervisor supervisor) {
         this.knownUntil = knownUntil;
-    }
-
-    EventLoop loop() {
-        return loop;
+        this.thread = Thread.ofPlatform().name("timings").daemon().start(supervisor.watched(this::work));
     }
 
     void arrived(long time, Runnable timing) {
-        if (waiting.isEmpty() && time <= knownUntil.getAsLong()) {
-            timing.run();
-            return;
-        }
-        if (waiting.isEmpty()) {
-            Loops.later(loop, RETRY_NANOS, this::release);
-        }
         waiting.add(new Arrival(time, timing));
+    }
+
+    /** Returns when all that had arrived, and could be timed, has been. */
+    @Override
+    public void close() {
+        thread.interrupt();
+        try {
+            thread.join();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void work() {
+        while (!Thread.currentThread().isInterrupted()) {
+            release();
+            LockSupport.parkNanos(PERIOD_NANOS);
+        }
+        release();
     }
 
     private void release() {
         long known = knownUntil.getAsLong();
-        while (!waiting.isEmpty() && waiting.element().time <= known) {
+        for (Arrival next = waiting.peek(); next != null && next.time <= known; next = waiting.peek()) {
             waiting.remove().timing.run();
-        }
-        if (!waiting.isEmpty()) {
-            Loops.later(loop, RETRY_NANOS, this::release);
         }
     }
 }

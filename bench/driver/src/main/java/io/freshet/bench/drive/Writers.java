@@ -25,14 +25,12 @@ import java.lang.management.ManagementFactory;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -63,8 +61,6 @@ public final class Writers implements AutoCloseable {
 
     private static final int MAX_UNFINISHED_SECONDS = 30;
     private static final long RETRY_NANOS = 10 * Clock.MILLISECOND;
-    private static final long BUSY_NANOS = Clock.MILLISECOND / 10;
-    private static final double STOCK_SECONDS = 0.005;
     private static final int BULK_PIECE = 250;
     private static final String LAST_COMMIT = "freshet.last_commit";
     private static final String DUPLICATE_KEY = "23505";
@@ -99,7 +95,7 @@ public final class Writers implements AutoCloseable {
             ToLongBiFunction<PgConnection, Source> positions) {
         this.run = run;
         this.traffic = traffic;
-        this.shared = new SharedTraffic(traffic);
+        this.shared = new SharedTraffic(traffic, rate, run.supervisor());
         this.gateways = gateways;
         this.rate = rate;
         this.pipeline = pipeline;
@@ -123,6 +119,7 @@ public final class Writers implements AutoCloseable {
         for (EventLoop loop : loops.all()) {
             lanes.add(new Lane(loop, random.split()));
         }
+        shared.start();
         lanes.forEach(lane -> lane.pacer.start());
     }
 
@@ -202,6 +199,7 @@ public final class Writers implements AutoCloseable {
     @Override
     public void close() {
         settler.close();
+        shared.close();
         inMysql.values().forEach(MysqlWriters::close);
         loops.close();
     }
@@ -244,11 +242,6 @@ public final class Writers implements AutoCloseable {
         private final IdentityHashMap<Statement, String> statements = new IdentityHashMap<>();
         private final StringBuilder text = new StringBuilder();
         private final double share = (double) rate / loops.all().size();
-
-        /** Commits drawn ahead, so that none is late because another loop had the traffic. */
-        private final Queue<Commit> stock = new ArrayDeque<>();
-
-        private final int stockSize = (int) Math.ceil(share * STOCK_SECONDS);
 
         /** Commits that are saved, and when. They go back to the traffic together. */
         private final List<Commit> saved = new ArrayList<>();
@@ -296,10 +289,7 @@ public final class Writers implements AutoCloseable {
 
         @Override
         public boolean send(long due) {
-            if (stock.size() <= stockSize / 2) {
-                shared.tryRefill(stock, stockSize);
-            }
-            Commit commit = stock.poll();
+            Commit commit = shared.take();
             if (commit != null) {
                 submit(commit, due);
             }
@@ -350,21 +340,27 @@ public final class Writers implements AutoCloseable {
             savedAt.add(now);
         }
 
-        /** A commit that follows another is due when that one was saved. */
         private void releaseSaved() {
-            List<List<Commit>> dependents = shared.tryAcknowledge(saved);
-            if (dependents == null) {
-                Loops.later(loop, BUSY_NANOS, releaseSaved);
-                return;
-            }
-            for (int i = 0; i < dependents.size(); i++) {
-                for (Commit dependent : dependents.get(i)) {
-                    submit(dependent, savedAt.getLong(i));
+            long[] times = savedAt.toLongArray();
+            shared.acknowledge(List.copyOf(saved), sequels -> {
+                if (sequels.stream().allMatch(List::isEmpty)) {
+                    unfinished.addAndGet(-times.length);
+                } else {
+                    loop.execute(run.supervisor().watched(() -> submitSequels(sequels, times)));
                 }
-            }
-            unfinished.addAndGet(-saved.size());
+            });
             saved.clear();
             savedAt.clear();
+        }
+
+        /** A commit that follows another is due when that one was saved. */
+        private void submitSequels(List<List<Commit>> sequels, long[] times) {
+            for (int i = 0; i < times.length; i++) {
+                for (Commit sequel : sequels.get(i)) {
+                    submit(sequel, times[i]);
+                }
+            }
+            unfinished.addAndGet(-times.length);
         }
 
         @Nullable
@@ -387,6 +383,7 @@ public final class Writers implements AutoCloseable {
         private long xid;
         private long sentAt;
         private @Nullable String doubted;
+        private boolean lostConnection;
         private String commitBefore = "";
 
         Write(Lane lane, Commit commit, long due) {
@@ -476,6 +473,7 @@ public final class Writers implements AutoCloseable {
 
         @Override
         public void lost() {
+            lostConnection = true;
             doubt(null);
         }
 
@@ -518,6 +516,11 @@ public final class Writers implements AutoCloseable {
             long now = Clock.now();
             notePosition(commit.source(), position, now);
             run.meters().commits().finished(due, now);
+            if (lostConnection) {
+                run.meters().worstCommits().resumed(now - due);
+            } else {
+                run.meters().worstCommits().stayed(now - due);
+            }
             record(commit, position);
             lane.release(commit, now);
         }

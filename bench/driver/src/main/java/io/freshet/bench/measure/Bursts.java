@@ -10,19 +10,34 @@ final class Bursts {
     /** Every position in ({@code from}, {@code to}] that is a multiple of {@code step}, which stands for that many, and the first. */
     record Span(Acks times, long from, long to, int step) {}
 
-    @FunctionalInterface
-    private interface Visitor {
-        void burst(long start, long size);
-    }
-
+    private final Span span;
     private final LongArrayList startsAndSizes = new LongArrayList();
 
     /** Keeps those of the span's commits that count in the window, as they are known now. */
     Bursts(Span span, Window window, long now) {
-        forEach(span, window, now, (start, size) -> {
-            startsAndSizes.add(start);
-            startsAndSizes.add(size);
-        });
+        this.span = span;
+        int step = span.step;
+        long start = 0;
+        long size = 0;
+        for (long position = span.from + 1; position <= span.to; position += step == 1 ? 1 : step - position % step) {
+            long acknowledged = span.times.timeBy(position, now);
+            if (!window.contains(acknowledged)) {
+                continue;
+            }
+            if (size > 0 && Math.abs(acknowledged - start) > BURST_NANOS) {
+                add(start, size);
+                size = 0;
+            }
+            start = size == 0 ? acknowledged : Math.min(start, acknowledged);
+            size += step == 1 || position % step != 0 ? 1 : step;
+        }
+        if (size > 0) {
+            add(start, size);
+        }
+    }
+
+    Span span() {
+        return span;
     }
 
     /** Records their waits until this time. */
@@ -33,29 +48,8 @@ final class Bursts {
         }
     }
 
-    /** The same without keeping them. */
-    static void record(Span span, Window window, long now, Histogram histogram) {
-        forEach(span, window, now, (start, size) -> histogram.recordValueWithCount(now - start, size));
-    }
-
-    private static void forEach(Span span, Window window, long now, Visitor visitor) {
-        int step = span.step;
-        long start = 0;
-        long size = 0;
-        for (long position = span.from + 1; position <= span.to; position += step == 1 ? 1 : step - position % step) {
-            long acknowledged = span.times.timeBy(position, now);
-            if (!window.contains(acknowledged)) {
-                continue;
-            }
-            if (size > 0 && Math.abs(acknowledged - start) > BURST_NANOS) {
-                visitor.burst(start, size);
-                size = 0;
-            }
-            start = size == 0 ? acknowledged : Math.min(start, acknowledged);
-            size += step == 1 || position % step != 0 ? 1 : step;
-        }
-        if (size > 0) {
-            visitor.burst(start, size);
-        }
+    private void add(long start, long size) {
+        startsAndSizes.add(start);
+        startsAndSizes.add(size);
     }
 }

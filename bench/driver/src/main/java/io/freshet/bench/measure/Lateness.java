@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.ToDoubleFunction;
 import org.HdrHistogram.Histogram;
 
@@ -20,6 +21,7 @@ public final class Lateness {
 
     private final Window window;
     private final List<Part> parts = new CopyOnWriteArrayList<>();
+    private final LongAccumulator recentWorst = new LongAccumulator(Math::max, 0);
 
     Lateness(Window window) {
         this.window = window;
@@ -40,6 +42,11 @@ public final class Lateness {
     /** The share of a core that the busiest loop took. */
     public double busiestShare() {
         return worst(Part::busyShare).map(Part::busyShare).orElse(0.0);
+    }
+
+    /** The longest delay of any part since the last call, in the window or not. Any thread may ask at any time. */
+    double takeWorstMillis() {
+        return Clock.millis(recentWorst.getThenReset());
     }
 
     public Optional<String> whyVoid() {
@@ -79,6 +86,7 @@ public final class Lateness {
         }
 
         public void did(long due, long now) {
+            recentWorst.accumulate(now - due);
             if (window.contains(due)) {
                 delays.recordValue(now - due);
             }

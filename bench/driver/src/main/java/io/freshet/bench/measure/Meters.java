@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
@@ -20,6 +21,7 @@ import org.HdrHistogram.Recorder;
 public final class Meters {
     private static final int KEPT_SECONDS = 900;
     private static final long MOST_TIMED_AT_ONCE = 10_000;
+    private static final int RECENT_SPANS = 1024;
     private static final long STALLED_NANOS = 2 * Clock.SECOND;
 
     private final SinkFreshness sinks = new SinkFreshness(this);
@@ -36,7 +38,12 @@ public final class Meters {
     private final Recorder recentFreshness = new Recorder(Percentiles.DIGITS);
     private final AtomicLong worstResumed = new AtomicLong();
     private final WorstWaits worstWaits = new WorstWaits();
+    private final WorstWaits worstCommits = new WorstWaits();
     private final Map<Bursts.Span, Bursts> longSpans = new ConcurrentHashMap<>();
+
+    /** By their hashes. Hundreds of views step from the same frontier to the same next one. */
+    private final AtomicReferenceArray<Bursts> recentSpans = new AtomicReferenceArray<>(RECENT_SPANS);
+
     private final Queue<Runnable> unrecorded = new ConcurrentLinkedQueue<>();
     private final int stride;
     private long lastTick = Clock.now();
@@ -145,6 +152,11 @@ public final class Meters {
         return worstWaits;
     }
 
+    /** The longest commits, with those whose connection broke apart. */
+    public WorstWaits worstCommits() {
+        return worstCommits;
+    }
+
     /** With no new commit a view can't fall behind, so during an outage every view counts as stalled. */
     public synchronized void setOutage(boolean isOut) {
         this.isOut = isOut;
@@ -183,7 +195,8 @@ public final class Meters {
                 freshness.p99(),
                 worstBySources,
                 stalled,
-                reason);
+                reason,
+                lateness.takeWorstMillis());
     }
 
     /** The freshness of the whole window. Call it once the subscribers' loops have ended. */
@@ -234,11 +247,17 @@ public final class Meters {
         }
     }
 
-    /** After a stall, timing each subscriber on a million commits would keep the others of its loop waiting. So that is done at the end. */
+    /** After a stall, timing each subscriber on a million commits would hold up the timing of all the others. So that is done at the end. */
     private void time(Acks times, long from, long to, long now, int step, Histogram histogram) {
         Bursts.Span span = new Bursts.Span(times, from, to, step);
         if (to - from <= MOST_TIMED_AT_ONCE) {
-            Bursts.record(span, window, now, histogram);
+            int slot = Math.floorMod(span.hashCode(), RECENT_SPANS);
+            Bursts bursts = recentSpans.get(slot);
+            if (bursts == null || !bursts.span().equals(span)) {
+                bursts = new Bursts(span, window, now);
+                recentSpans.set(slot, bursts);
+            }
+            bursts.record(now, histogram);
         } else {
             Bursts bursts = longSpans.computeIfAbsent(span, _ -> new Bursts(span, window, now));
             unrecorded.add(() -> bursts.record(now, histogram));

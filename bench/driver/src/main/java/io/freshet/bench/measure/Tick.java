@@ -10,6 +10,7 @@ import java.util.SortedMap;
  * @param worstMsBySources the longest wait among the views on each set of sources, waits that haven't ended included
  * @param viewsStalled how many views were over 2 s behind
  * @param reason what the server said about one of those, or nothing
+ * @param driverLateMs the most by which any of the driver's loops or schedules was late
  */
 public record Tick(
         long commitsPerS,
@@ -21,7 +22,9 @@ public record Tick(
         double freshnessP99Ms,
         SortedMap<String, Double> worstMsBySources,
         int viewsStalled,
-        String reason) {
+        String reason,
+        double driverLateMs) {
+    private static final double NOTABLY_LATE_MILLIS = 20;
 
     public double worstMs() {
         return worstMsBySources.values().stream().max(Double::compare).orElse(0.0);
@@ -52,8 +55,11 @@ public record Tick(
     }
 
     private String withStalls(String figures) {
-        return viewsStalled == 0
+        String withLateness = driverLateMs < NOTABLY_LATE_MILLIS
                 ? figures
-                : (figures + " | " + viewsStalled + " views behind " + reason).stripTrailing();
+                : String.format(Locale.ROOT, "%s | driver %.0f ms late", figures, driverLateMs);
+        return viewsStalled == 0
+                ? withLateness
+                : (withLateness + " | " + viewsStalled + " views behind " + reason).stripTrailing();
     }
 }

@@ -32,7 +32,7 @@ public final class ViewFreshness {
     }
 
     /** The probe has a frontier that isn't timed here: its first, or its first since its gateway failed. */
-    public void probeStartedAt(Frontier frontier) {
+    public synchronized void probeStartedAt(Frontier frontier) {
         if (published.size() == REMEMBERED_FRONTIERS) {
             published.removeLast();
         }
@@ -50,7 +50,7 @@ public final class ViewFreshness {
         probeStartedAt(frontier);
     }
 
-    public void rowsReceived(Frontier previous, Frontier frontier, long now) {
+    public synchronized void rowsReceived(Frontier previous, Frontier frontier, long now) {
         Frontier stepStart = previous;
         for (Frontier candidate : published) {
             if (!candidate.covers(frontier)) {

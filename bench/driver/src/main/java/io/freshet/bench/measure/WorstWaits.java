@@ -2,9 +2,9 @@ package io.freshet.bench.measure;
 
 import java.util.concurrent.atomic.LongAccumulator;
 
-/** The longest that subscribers have waited for a commit. Any thread may use it. */
+/** The longest that some kind of client has waited. Any thread may use it. */
 public final class WorstWaits {
-    /** Of those whose gateway stayed up, and of those who came back from one that failed. */
+    /** Of those whose gateway stayed up, and of those who had to go on through another. */
     public record Millis(double stayed, double resumed) {}
 
     private final LongAccumulator stayed = new LongAccumulator(Math::max, 0);
@@ -15,11 +15,11 @@ public final class WorstWaits {
         return new Millis(Clock.millis(stayed.getThenReset()), Clock.millis(resumed.getThenReset()));
     }
 
-    void stayed(long nanos) {
+    public void stayed(long nanos) {
         stayed.accumulate(nanos);
     }
 
-    void resumed(long nanos) {
+    public void resumed(long nanos) {
         resumed.accumulate(nanos);
     }
 }

@@ -1,5 +1,6 @@
 package io.freshet.bench.verify;
 
+import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -51,8 +52,10 @@ public final class Bag implements Seen {
         return new Bag(counts.clone());
     }
 
+    /** Gives up its room too. A subscriber clears one at every frontier, which once held its whole snapshot. */
     public void clear() {
         counts.clear();
+        counts.trim(Hash.DEFAULT_INITIAL_SIZE * 2);
     }
 
     public int distinctRows() {

@@ -33,6 +33,17 @@ class MetersTest {
     }
 
     @Test
+    void aStepThatViewsShareIsTimedByWhenEachProbeReceivedIt() {
+        ViewFreshness later = meters.watch("w");
+        later.probeStartedAt(at(0));
+        view.probeReceived(at(1000), millis(1100));
+        later.probeReceived(at(1000), millis(3100));
+
+        assertThat(Percentiles.of(view.probe()).p50()).isCloseTo(600, withinPercentage(1));
+        assertThat(Percentiles.of(later.probe()).p50()).isCloseTo(2600, withinPercentage(1));
+    }
+
+    @Test
     void aLongLeapIsTimedByWhenEachProbeReceivedIt() {
         ViewFreshness later = meters.watch("w");
         later.probeStartedAt(at(0));
