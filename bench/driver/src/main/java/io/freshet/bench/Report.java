@@ -321,6 +321,7 @@ public final class Report {
     private void addCommits(Meters meters) {
         figure("commits_per_s", meters.commits().perSecond());
         addPercentiles("commit", meters.commits().takeTotal());
+        figure("commit_undoubted_max_ms", meters.undoubtedMaxMillis());
         figure(
                 "commit_send_delay_p99_ms",
                 measured("commit_send_delay", meters.sendDelay().takeTotal()).p99());

@@ -154,7 +154,6 @@ final class Timeline implements AutoCloseable, Stage.Notes {
 
     private void tick() {
         Tick tick = run.meters().tick();
-        WorstWaits.Millis commits = run.meters().worstCommits().take();
         hasBacklog = Math.max(tick.commitP99Ms(), tick.readP99Ms()) > QUEUEING_MILLIS;
         if (run.meters().window().contains(Clock.now())) {
             Second second = new Second(seconds.size() + 1L, tick);
@@ -172,8 +171,8 @@ final class Timeline implements AutoCloseable, Stage.Notes {
                     Clock.secondsSince(run.meters().window().start()),
                     waits.stayed(),
                     waits.resumed(),
-                    commits.stayed(),
-                    commits.resumed(),
+                    tick.commitUndoubtedMaxMs(),
+                    tick.commitDoubtedMaxMs(),
                     tick.line());
         } else if (seconds.isEmpty()) {
             out.println("warm-up " + tick.line());

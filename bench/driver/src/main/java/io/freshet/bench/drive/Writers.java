@@ -515,12 +515,7 @@ public final class Writers implements AutoCloseable {
         private void saved(long position) {
             long now = Clock.now();
             notePosition(commit.source(), position, now);
-            run.meters().commits().finished(due, now);
-            if (lostConnection) {
-                run.meters().worstCommits().resumed(now - due);
-            } else {
-                run.meters().worstCommits().stayed(now - due);
-            }
+            run.meters().committed(due, now, lostConnection);
             record(commit, position);
             lane.release(commit, now);
         }

@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.LongAccumulator;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
@@ -39,6 +40,7 @@ public final class Meters {
     private final AtomicLong worstResumed = new AtomicLong();
     private final WorstWaits worstWaits = new WorstWaits();
     private final WorstWaits worstCommits = new WorstWaits();
+    private final LongAccumulator worstUndoubted = new LongAccumulator(Math::max, 0);
     private final Map<Bursts.Span, Bursts> longSpans = new ConcurrentHashMap<>();
 
     /** By their hashes. Hundreds of views step from the same frontier to the same next one. */
@@ -152,9 +154,20 @@ public final class Meters {
         return worstWaits;
     }
 
-    /** The longest commits, with those whose connection broke apart. */
-    public WorstWaits worstCommits() {
-        return worstCommits;
+    /** Notes a commit that is saved. One whose connection broke had to wait until its outcome could be looked up. */
+    public void committed(long due, long now, boolean lostConnection) {
+        commits.finished(due, now);
+        if (lostConnection) {
+            worstCommits.resumed(now - due);
+        } else {
+            worstCommits.stayed(now - due);
+            worstUndoubted.accumulate(window.contains(due) ? now - due : 0);
+        }
+    }
+
+    /** The longest of the window's commits whose connection never broke. */
+    public double undoubtedMaxMillis() {
+        return Clock.millis(worstUndoubted.get());
     }
 
     /** With no new commit a view can't fall behind, so during an outage every view counts as stalled. */
@@ -182,10 +195,13 @@ public final class Meters {
         lastTick = now;
         wasOut = isOut;
         Percentiles freshness = Percentiles.of(recentFreshness.getIntervalHistogram());
+        WorstWaits.Millis longestCommits = worstCommits.take();
         return new Tick(
                 rate,
                 Percentiles.of(recentCommits).p99(),
                 Percentiles.of(recentCommits).max(),
+                longestCommits.stayed(),
+                longestCommits.resumed(),
                 Clock.millis(acks.values().stream()
                         .mapToLong(Acks::takeLongestSilence)
                         .max()

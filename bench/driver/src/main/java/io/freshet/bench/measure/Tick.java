@@ -6,6 +6,7 @@ import java.util.SortedMap;
 /**
  * About one second of a run.
  *
+ * @param commitUndoubtedMaxMs of the commits whose connection never broke. The others are in {@code commitDoubtedMaxMs}.
  * @param writeSilenceMs the longest time between two acknowledgements of one source
  * @param worstMsBySources the longest wait among the views on each set of sources, waits that haven't ended included
  * @param viewsStalled how many views were over 2 s behind
@@ -16,6 +17,8 @@ public record Tick(
         long commitsPerS,
         double commitP99Ms,
         double commitMaxMs,
+        double commitUndoubtedMaxMs,
+        double commitDoubtedMaxMs,
         double writeSilenceMs,
         double readP99Ms,
         double freshnessP50Ms,

@@ -15,11 +15,11 @@ public final class WorstWaits {
         return new Millis(Clock.millis(stayed.getThenReset()), Clock.millis(resumed.getThenReset()));
     }
 
-    public void stayed(long nanos) {
+    void stayed(long nanos) {
         stayed.accumulate(nanos);
     }
 
-    public void resumed(long nanos) {
+    void resumed(long nanos) {
         resumed.accumulate(nanos);
     }
 }

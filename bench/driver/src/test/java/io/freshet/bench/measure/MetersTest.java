@@ -114,6 +114,18 @@ class MetersTest {
         assertThat(meters.commits().takeTotal().max()).isCloseTo(500, withinPercentage(1));
     }
 
+    @Test
+    void aCommitWhoseConnectionBrokeCountsAmongAllButNotAmongTheUndoubted() {
+        meters.committed(millis(10), millis(310), false);
+        meters.committed(millis(10), millis(2510), true);
+
+        Tick tick = meters.tick();
+        assertThat(tick.commitUndoubtedMaxMs()).isEqualTo(300);
+        assertThat(tick.commitDoubtedMaxMs()).isEqualTo(2500);
+        assertThat(meters.undoubtedMaxMillis()).isEqualTo(300);
+        assertThat(meters.commits().takeTotal().max()).isCloseTo(2500, withinPercentage(1));
+    }
+
     private long millis(long sinceWindowOpened) {
         return meters.window().start() + sinceWindowOpened * MILLISECOND;
     }
