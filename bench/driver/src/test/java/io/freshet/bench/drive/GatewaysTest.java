@@ -26,14 +26,19 @@ class GatewaysTest {
     @BeforeEach
     void listen() throws IOException {
         for (int turn = 0; turn < 4; turn++) {
-            ServerSocket listener = new ServerSocket(0, 10, InetAddress.getByName("127.0.0.1"));
+            ServerSocket listener = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
             listeners.add(listener);
             int own = turn;
             Thread.ofPlatform().daemon().start(() -> hangUp(listener, own));
         }
         gateways = new Gateways(
                 listeners.stream()
-                        .map(listener -> new Endpoint("127.0.0.1", listener.getLocalPort(), "freshet", "user", ""))
+                        .map(listener -> new Endpoint(
+                                InetAddress.getLoopbackAddress().getHostAddress(),
+                                listener.getLocalPort(),
+                                "freshet",
+                                "user",
+                                ""))
                         .toList(),
                 Map.of());
         gateways.aboutToFail(gateways.pick(0));
