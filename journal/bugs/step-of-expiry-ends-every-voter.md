@@ -6,11 +6,11 @@ Scripts, in `crash/`: `expiry-of-wide-rows-kills-every-voter`, `rollup-that-pass
 
 **Cause.** A step is a commit that no statement makes, so it had none of a statement's bounds.
 
-**Fix.** A step ends at the first row that fills it. Rollups compute within an allowance and an effort, and a step that passes either is halved. In a step of one stored row or bundle, a row that still passes them counts as stuck.
+**Fix.** A step ends at the first row that fills it. Rollups compute within an allowance and an effort, and a step that passes either is halved. One stored row or bundle that still passes them is [computed on another thread](costly-stuck-rows-hold-their-source.md), and counts as stuck if it passes far wider bounds there.
 Expiry waits while the leader's disk has under half its reserve.
 
 Running a step as an ordinary job would give it all those bounds at once, and take costly rollups off the loop. Capture shares the code and has no jobs, so that was not tried.
 
-**Cost.** A row whose rollup needs over about a quarter of a second now stays. A follower's disk that is much fuller than the leader's can still fill.
+**Cost.** A row whose rollup needs several seconds now stays. A follower's disk that is much fuller than the leader's can still fill.
 
 **Tests.** `ExpirerTest.aStepEndsAtTheFirstRowThatFillsIt`, `ExpirySimulationTest.rowsThatTogetherPassALimitGoInSmallerSteps`, and the third script.

@@ -29,15 +29,21 @@ public final class Effort {
         }
     }
 
-    private long stepsLeft;
+    private final long mostSteps;
+    private long spent;
 
     public Effort() {
         this(1);
     }
 
-    /** For work that can't leave its loop, and so may take as much as so many turns. */
+    /** For work that may take as much as so many turns. */
     public Effort(int turns) {
-        stepsLeft = turns * LIGHT_STEPS;
+        mostSteps = turns * LIGHT_STEPS;
+    }
+
+    /** The steps that have been counted against it. */
+    public long spent() {
+        return Math.min(spent, mostSteps);
     }
 
     /** Gathers the steps of one computation. What is too little to be spent is free, as ordinary rows should be. */
@@ -64,8 +70,8 @@ public final class Effort {
     public <T> Optional<T> ifLight(Supplier<T> work) {
         try {
             return Optional.of(metered(work, steps -> {
-                stepsLeft -= steps;
-                if (stepsLeft < 0) {
+                spent += steps;
+                if (spent > mostSteps) {
                     throw new Stopped(null);
                 }
             }));

@@ -11,23 +11,25 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the rows that the controller's latest {@link ExpiryOrder} lets go, a commit's worth at a time and each table in its turn. */
 public final class Expirer {
-    /** Big transactions that follow each other leave the index whole only briefly. */
-    private static final Duration INDEX_POLL = Duration.ofMillis(2);
+    /** For an index or for costly rows. Big transactions that follow each other leave the index whole only briefly. */
+    private static final Duration POLL = Duration.ofMillis(2);
 
     private final Database database;
     private final Runnable onIndexStarted;
+    private final Executor pool;
     private final MeterRegistry metrics;
 
     private Map<Long, TableExpiry> byTable = new LinkedHashMap<>();
     /** Those that may have rows to let go. */
     private final Set<TableExpiry> due = new LinkedHashSet<>();
 
-    private boolean awaitsIndex;
+    private boolean isWaiting;
 
     /**
      * One commit: deletes, and what they add to rollups. All of it must be made, from the old rows that it has, or none.
@@ -37,9 +39,11 @@ public final class Expirer {
     @SuppressWarnings("ArrayRecordComponent") // None is compared.
     public record Step(ExpiryRule rule, byte[] changes, Runnable onMade) {}
 
-    public Expirer(Database database, Runnable onIndexStarted, MeterRegistry metrics) {
+    /** @param pool computes what is too costly for the loop */
+    public Expirer(Database database, Runnable onIndexStarted, Executor pool, MeterRegistry metrics) {
         this.database = database;
         this.onIndexStarted = onIndexStarted;
+        this.pool = pool;
         this.metrics = metrics;
     }
 
@@ -53,7 +57,7 @@ public final class Expirer {
                 known = null;
             }
             TableExpiry table = known == null
-                    ? new TableExpiry(rule, order.unixMicros(), database, onIndexStarted, metrics)
+                    ? new TableExpiry(rule, order.unixMicros(), database, onIndexStarted, pool, metrics)
                     : known;
             table.advanceTo(order.unixMicros());
             byTable.put(rule.table().id(), table);
@@ -74,7 +78,7 @@ public final class Expirer {
      * @return null if none of them can go
      */
     public @Nullable Step next(int mostRows, Predicate<ExpiryRule> allowed) {
-        awaitsIndex = false;
+        isWaiting = false;
         Iterator<TableExpiry> first = due.iterator();
         if (!first.hasNext()) {
             return null;
@@ -84,8 +88,8 @@ public final class Expirer {
         if (!table.mayHaveWork() || !allowed.test(table.rule())) {
             return null;
         }
-        awaitsIndex = !table.isIndexed();
-        Step step = awaitsIndex ? null : table.next(mostRows);
+        isWaiting = table.isComputing() || !table.isIndexed();
+        Step step = isWaiting ? null : table.next(mostRows);
         if (step == null) {
             goOnWith(table);
             return null;
@@ -98,7 +102,7 @@ public final class Expirer {
 
     /** How long to wait after {@link #next} has given nothing. */
     public Duration rest() {
-        return awaitsIndex ? INDEX_POLL : Duration.ZERO;
+        return isWaiting ? POLL : Duration.ZERO;
     }
 
     private void goOnWith(TableExpiry table) {

@@ -21,6 +21,8 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,12 +36,6 @@ final class Folding {
 
     /** With a row of the greatest size, a step still fits in one entry of the log. */
     private static final int MOST_STEP_BYTES = 16 << 20;
-
-    /** It computes on the leader's loop. A step that takes more is split. */
-    private static final int USUAL_TURNS = 16;
-
-    /** A step that can't be split may hold the loop for nearly as long as followers bear. */
-    private static final int MOST_TURNS = 128;
 
     /** A step must be tried with fewer rows. */
     static final class TooMuch extends RuntimeException {
@@ -61,6 +57,9 @@ final class Folding {
     /** @param stored its row so far, if it has one */
     private record Group(@Nullable Slice stored, List<Datum> totals) {}
 
+    /** Whether each of some rows counts in the rollup, and with which values. */
+    record Shares(Vector counts, List<Vector> values) {}
+
     Folding(ExpiryRule.Totals totals) {
         this.table = totals.table();
         this.where = Evaluator.compile(totals.rollup().where());
@@ -70,6 +69,38 @@ final class Folding {
                 .filter(column -> !table.primaryKey().contains(column))
                 .toArray();
         this.keys = KeyEncoder.ofPrimaryKey(table);
+    }
+
+    /**
+     * The share of each row by itself, or nothing for one that passes a limit. It reads no table, so another thread may run it while the loop leaves
+     * this rollup alone.
+     */
+    List<Optional<Shares>> evaluateEach(Vector[] columns, int count, Effort effort) {
+        List<Optional<Shares>> rows = new ArrayList<>();
+        long room = MOST_STEP_BYTES;
+        for (int at = 0; at < count; at++) {
+            int only = at;
+            Vector[] one =
+                    Stream.of(columns).map(column -> column.repeat(only, 1)).toArray(Vector[]::new);
+            Optional<Shares> share = guarded(effort, () -> evaluate(one, 1))
+                    .map(found -> new Shares(
+                            copyOf(found.counts),
+                            found.values.stream().map(Folding::copyOf).toList()));
+            long bytes = share.stream()
+                    .flatMap(found -> found.values.stream())
+                    .mapToLong(value -> value.heap().length)
+                    .sum();
+            rows.add(bytes <= room ? share : Optional.empty());
+            room -= bytes <= room ? bytes : 0;
+        }
+        return rows;
+    }
+
+    /** A value may lie in the buffer of all that it was computed from. */
+    private static Vector copyOf(Vector value) {
+        Vector copy = new Vector(1);
+        Datum.of(value, 0).setIn(copy, 0);
+        return copy;
     }
 
     /** Its changes are for all rows but the {@code failed}. If it has to add to those, they are void. */
@@ -93,22 +124,19 @@ final class Folding {
         }
 
         /** @throws TooMuch if these rows together pass a limit */
-        void addAll(Vector[] columns, int count) {
-            if (!tryToAdd(columns, 0, count, new Effort(USUAL_TURNS))) {
+        void addAll(Vector[] columns, int count, Effort effort) {
+            if (!guarded(effort, () -> add(evaluate(columns, count), 0, count)).orElse(false)) {
                 throw new TooMuch();
             }
         }
 
-        /** A row that passes a limit fails. */
-        void addEach(Vector[] columns, int count) {
-            Effort effort = new Effort(MOST_TURNS);
-            for (int at = failed.nextClearBit(0); at < count; at = failed.nextClearBit(at + 1)) {
+        /** A row fails if it has no share, or passes a limit. */
+        void addEach(List<Optional<Shares>> rows, Effort effort) {
+            for (int at = failed.nextClearBit(0); at < rows.size(); at = failed.nextClearBit(at + 1)) {
                 int only = at;
-                if (!tryToAdd(
-                        Stream.of(columns).map(column -> column.repeat(only, 1)).toArray(Vector[]::new),
-                        at,
-                        1,
-                        effort)) {
+                if (!rows.get(at)
+                        .flatMap(share -> guarded(effort, () -> add(share, only, 1)))
+                        .orElse(false)) {
                     failed.set(at);
                 }
             }
@@ -123,21 +151,10 @@ final class Folding {
             });
         }
 
-        /** Nothing that a user's expression throws may stop the node, since it would stop each voter in turn. */
-        private boolean tryToAdd(Vector[] columns, int first, int count, Effort effort) {
-            try {
-                return effort.ifLight(() -> Allowance.within(() -> add(columns, first, count)))
-                        .orElse(false);
-            } catch (SqlException | StackOverflowError _) {
-                return false;
-            }
-        }
-
         /** Whether there was room for them. */
-        private boolean add(Vector[] columns, int first, int count) {
-            Vector counts = where.evaluate(columns, count);
-            List<Vector> given =
-                    values.stream().map(value -> value.evaluate(columns, count)).toList();
+        private boolean add(Shares shares, int first, int count) {
+            Vector counts = shares.counts;
+            List<Vector> given = shares.values;
             for (int at = 0; at < count && bytes <= MOST_STEP_BYTES; at++) {
                 if (!failed.get(first + at)
                         && (counts.isError(at) || (Evaluator.isTrue(counts, at) && !add(given, at)))) {
@@ -174,6 +191,21 @@ final class Folding {
                 bytes += row.length();
             }
             return merge(group.totals, given, at);
+        }
+    }
+
+    private Shares evaluate(Vector[] columns, int count) {
+        return new Shares(
+                where.evaluate(columns, count),
+                values.stream().map(value -> value.evaluate(columns, count)).toList());
+    }
+
+    /** Nothing that a user's expression throws may stop the node, since it would stop each voter in turn. */
+    private static <T> Optional<T> guarded(Effort effort, Supplier<T> work) {
+        try {
+            return effort.ifLight(() -> Allowance.within(work));
+        } catch (SqlException | StackOverflowError _) {
+            return Optional.empty();
         }
     }
 

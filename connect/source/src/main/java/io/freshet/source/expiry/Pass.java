@@ -12,11 +12,16 @@ final class Pass {
     /** Each row that can't go puts off the next look at such rows by this long. */
     private static final long MICROS_PER_STUCK_ROW = 250;
 
+    /** And so does the work that was spent on them, by about ten times its own length. */
+    private static final long STEPS_PER_MICRO = 20;
+
     final long lastExpired;
     /** Null once it has ended. */
     RangeTree.@Nullable Spot next;
 
     long stuck;
+
+    private long restMicros;
 
     private final ExpiryRule rule;
     private final long beganMicros;
@@ -32,14 +37,21 @@ final class Pass {
         this.rule = rule;
         this.lastExpired = rule.lastExpiredAt(nowMicros);
         this.beganMicros = nowMicros;
-        if (last == null || nowMicros - last.wholeMicros >= last.stuck * MICROS_PER_STUCK_ROW) {
+        if (last == null || nowMicros - last.wholeMicros >= last.restMicros) {
             wholeMicros = nowMicros;
             next = RangeTree.Spot.FIRST;
         } else {
             wholeMicros = last.wholeMicros;
             next = RangeTree.Spot.firstOf(last.lastExpired + 1);
             stuck = last.stuck;
+            restMicros = last.restMicros;
         }
+    }
+
+    /** Notes rows that can't go, and the steps of effort that it took to find that out. */
+    void leave(int rows, long steps) {
+        stuck += rows;
+        restMicros += rows == 0 ? 0 : rows * MICROS_PER_STUCK_ROW + steps / STEPS_PER_MICRO;
     }
 
     /** Notes a step that has looked at all before this spot, or else at all. */

@@ -2,6 +2,7 @@ package io.freshet.source.expiry;
 
 import io.freshet.catalog.ExpiryRule;
 import io.freshet.core.Check;
+import io.freshet.core.row.Effort;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.Vector;
@@ -23,6 +24,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,25 +37,43 @@ final class TableExpiry {
 
     private static final int KEYS_AT_ONCE = 16;
 
+    /** Of the leader's loop, for each rollup. A step that takes more is split. */
+    private static final int TURNS = 16;
+
+    /** One that can't be split is computed on another thread. */
+    private static final int TURNS_OF_ONE_KEY = 2;
+
+    /** @param steps of {@link Effort} */
+    private record Folded(BitSet failed, long steps) {}
+
     private final ExpiryRule rule;
     private final Database database;
     private final Runnable onIndexStarted;
+    private final Executor pool;
     private final MeterRegistry metrics;
     private final Ranks ranks;
     private final List<Folding> foldings;
     private final Counter expired;
     private final Meter stuckGauge;
     private Pass pass;
+    private @Nullable CostlyRows costly;
     private long nowMicros;
     private volatile long stuck;
 
     /** It falls when the rollups can't take so many rows at once. */
     private int mostKeys = Integer.MAX_VALUE / 2;
 
-    TableExpiry(ExpiryRule rule, long nowMicros, Database database, Runnable onIndexStarted, MeterRegistry metrics) {
+    TableExpiry(
+            ExpiryRule rule,
+            long nowMicros,
+            Database database,
+            Runnable onIndexStarted,
+            Executor pool,
+            MeterRegistry metrics) {
         this.rule = rule;
         this.database = database;
         this.onIndexStarted = onIndexStarted;
+        this.pool = pool;
         this.metrics = metrics;
         this.ranks = new Ranks(rule.table(), rule.expiry().column());
         this.pass = new Pass(rule, nowMicros);
@@ -89,6 +109,11 @@ final class TableExpiry {
         return indexOf(table).isBuilt() && table.isMerged();
     }
 
+    /** Whether another thread has its rollups, so that {@link #next} must wait. */
+    boolean isComputing() {
+        return costly != null && !costly.isDone();
+    }
+
     /** Whether a pass is under way. */
     boolean hasMore() {
         return pass.next != null;
@@ -121,10 +146,18 @@ final class TableExpiry {
         try {
             step = rows.isEmpty() ? null : stepFor(keys, rows, last);
         } catch (Folding.TooMuch _) {
-            mostKeys = keys.size() / 2;
+            mostKeys = Math.max(1, keys.size() / 2);
+            if (keys.size() == 1) {
+                List<Slice> due = Bundles.rowsOf(rows.getFirst()).stream()
+                        .filter(row -> rankOf(row) <= pass.lastExpired)
+                        .toList();
+                costly = new CostlyRows(due, columnsOf(due), foldings, pool);
+            }
             return null;
         }
-        mostKeys = Math.min(mostRows, mostKeys + mostKeys / 8 + 1);
+        // A costly row's neighbours are likely to be costly too.
+        mostKeys = costly == null ? Math.min(mostRows, mostKeys + mostKeys / 8 + 1) : 1;
+        costly = null;
         pass.reach(rest);
         stuck = hasMore() ? stuck : pass.stuck;
         return step;
@@ -161,7 +194,8 @@ final class TableExpiry {
                 .filter(row -> rankOf(row) <= last)
                 .toList();
         RowBuilder changes = new RowBuilder();
-        BitSet failed = fold(due, keys.size() == 1, changes);
+        Folded folded = fold(due, keys.size() == 1, changes);
+        BitSet failed = folded.failed;
         if (!failed.isEmpty() && last < pass.lastExpired) {
             // A row that stays keeps its bundle behind the pass, so the rest of that must go now.
             return stepFor(keys, stored, pass.lastExpired);
@@ -179,40 +213,48 @@ final class TableExpiry {
                 Bundles.shrink(changes, rule.table().id(), keys.get(i), stored.get(i), staying);
             }
         }
-        pass.stuck += failed.cardinality();
+        pass.leave(failed.cardinality(), folded.steps);
         int count = due.size() - failed.cardinality();
         return count == 0 ? null : new Expirer.Step(rule, changes.toBytes(), () -> expired.increment(count));
     }
 
     /**
-     * Adds the rollups' changes, and gives the rows that one of them fails on. Those count in none.
+     * Adds the rollups' changes. The rows that one of them fails on count in none.
      *
-     * @param isLeast whether the step can't be made smaller, so that a row for which there is no room counts as failed
+     * @param isLeast whether the step can't be made smaller
      */
-    private BitSet fold(List<Slice> rows, boolean isLeast, RowBuilder changes) {
+    private Folded fold(List<Slice> rows, boolean isLeast, RowBuilder changes) {
         BitSet failed = new BitSet();
         if (foldings.isEmpty()) {
-            return failed;
+            return new Folded(failed, 0);
         }
-        RowBatch.Builder batch = RowBatch.builder();
-        rows.forEach(row -> batch.add(1, row.data(), row.offset(), row.length()));
-        Vector[] columns = Padding.of(rule.table())
-                .apply(batch.build())
-                .toColumns(rule.table().columns().size());
+        CostlyRows computed = isLeast && costly != null && costly.has(rows) ? costly : null;
+        Vector[] columns = columnsOf(rows);
+        long steps = computed == null ? 0 : computed.spent();
         int known;
         do {
             known = failed.cardinality();
             changes.clear();
-            for (Folding folding : foldings) {
-                Folding.Step step = folding.begin(database, failed, changes);
-                if (isLeast) {
-                    step.addEach(columns, rows.size());
+            for (int place = 0; place < foldings.size(); place++) {
+                Folding.Step step = foldings.get(place).begin(database, failed, changes);
+                Effort effort = new Effort(isLeast && computed == null ? TURNS_OF_ONE_KEY : TURNS);
+                if (computed == null) {
+                    step.addAll(columns, rows.size(), effort);
                 } else {
-                    step.addAll(columns, rows.size());
+                    step.addEach(computed.sharesOf(rows, place), effort);
                 }
                 step.end();
+                steps += effort.spent();
             }
         } while (failed.cardinality() > known);
-        return failed;
+        return new Folded(failed, steps);
+    }
+
+    private Vector[] columnsOf(List<Slice> rows) {
+        RowBatch.Builder batch = RowBatch.builder();
+        rows.forEach(row -> batch.add(1, row.data(), row.offset(), row.length()));
+        return Padding.of(rule.table())
+                .apply(batch.build())
+                .toColumns(rule.table().columns().size());
     }
 }

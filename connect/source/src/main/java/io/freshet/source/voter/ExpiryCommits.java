@@ -2,6 +2,7 @@ package io.freshet.source.voter;
 
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.Pool;
 import io.freshet.source.ExpiryOrder;
 import io.freshet.source.expiry.Expirer;
 import io.freshet.source.log.Changes;
@@ -25,7 +26,11 @@ final class ExpiryCommits {
 
     ExpiryCommits(Env env, Housekeeper housekeeper, PrimaryParts parts, Lane lane, BooleanSupplier takesRequests) {
         this.env = env;
-        this.expirer = new Expirer(parts.context().database(), housekeeper::wake, env.metrics());
+        this.expirer = new Expirer(
+                parts.context().database(),
+                housekeeper::wake,
+                task -> env.pool().execute(Pool.Priority.BULK, task),
+                env.metrics());
         this.parts = parts;
         this.lane = lane;
         this.takesRequests = takesRequests;

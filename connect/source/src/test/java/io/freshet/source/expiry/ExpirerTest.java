@@ -43,7 +43,7 @@ class ExpirerTest {
     private static final TableDef TABLE = new TableDef(
                     1, "s", "t", List.of(ColumnDef.of("at", SqlType.TIMESTAMPTZ)), List.of())
             .with(Upstream.declared(1, 1, new Declaration(Map.of(), Datum.NULL, 2, Declaration.Kind.RECORDS, true)));
-    private static final ExpiryRule RULE = new ExpiryRule(
+    static final ExpiryRule RULE = new ExpiryRule(
             TABLE, new Property.Expiry(1, 0, Interval.of(0, 0, LIFE).toDatum()), List.of());
 
     private final Database database = new Database(Database.Use.REPLICA, new LogPoint(0, 0, 0));
@@ -80,7 +80,7 @@ class ExpirerTest {
         Changes.of(bundles.toBytes()).forEach(database::write);
         Arrays.sort(times);
 
-        Expirer expirer = new Expirer(database, () -> {}, new SimpleMeterRegistry());
+        Expirer expirer = new Expirer(database, () -> {}, Runnable::run, new SimpleMeterRegistry());
         long logged = 0;
         boolean wasRefused = false;
         for (long cutoff = 0; gone < ROWS; cutoff += (long) (secondsPerOrder * SECOND)) {
@@ -113,7 +113,7 @@ class ExpirerTest {
             RowBuilder row = new RowBuilder().addWord(time + Times.UNIX_EPOCH).addBytes(wide, 0, wide.length);
             database.write(1, Slice.of(new RowBuilder().addWord(time)), null, Slice.of(row));
         }
-        Expirer expirer = new Expirer(database, () -> {}, new SimpleMeterRegistry());
+        Expirer expirer = new Expirer(database, () -> {}, Runnable::run, new SimpleMeterRegistry());
         expirer.take(new ExpiryOrder(List.of(RULE), 2 * LIFE));
         while (expirer.hasMore()) {
             Expirer.Step step = Objects.requireNonNull(expirer.next(512, _ -> true));

@@ -48,7 +48,7 @@ class PartialIndexTest {
             LongStream.range(0, ROWS).forEach(time -> table.write(row(time), null, row(time)));
         }
 
-        Expirer expirer = new Expirer(database, () -> {}, new SimpleMeterRegistry());
+        Expirer expirer = new Expirer(database, () -> {}, Runnable::run, new SimpleMeterRegistry());
         List<Long> gone = new ArrayList<>();
         for (int order = 0; order < 100; order++) {
             expirer.take(new ExpiryOrder(List.of(RULE), HOUR + HOUR / 2 + order));

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -364,6 +365,26 @@ class ExpirySimulationTest {
         sim.runFor(Duration.ofSeconds(10));
         assertThat(succeed("SELECT count(*) || ' ' || (SELECT count FROM a.past) FROM a.pings"))
                 .isEqualTo("0 600");
+    }
+
+    @Test
+    void rowsThatCostTooMuchForTheLoopGoAndThoseThatFailStay() {
+        start(1);
+        String searches = IntStream.range(0, 100)
+                .mapToObj(number -> "strpos(body, '<" + number + ">')")
+                .collect(Collectors.joining(" + "));
+        succeed("ALTER TABLE a.pings ADD COLUMN body text");
+        succeed("CREATE TABLE a.past ON EXPIRY AS SELECT id % 2 AS side, sum((" + searches
+                + ") / truck) AS items FROM a.pings GROUP BY 1");
+        succeed("""
+                INSERT INTO a.pings SELECT g, (g <> 2)::int, to_timestamp(g), 0, repeat('x', 1000000) || '<7>'
+                FROM generate_series(1, 4) g""");
+        succeed("INSERT INTO a.pings VALUES (5, 1, to_timestamp(5), 0, '<8>')");
+        succeed(EXPIRE);
+        sim.runFor(Duration.ofSeconds(10));
+        assertThat(succeed("SELECT string_agg(id::text, ' ') FROM a.pings")).isEqualTo("2");
+        assertThat(succeed("SELECT string_agg(items::text, ' ' ORDER BY side) FROM a.past"))
+                .isEqualTo("1000001 2000003");
     }
 
     @ParameterizedTest

@@ -8,6 +8,7 @@ import io.freshet.core.Check;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.Pool;
 import io.freshet.runtime.Timer;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.net.Link;
@@ -72,7 +73,11 @@ public final class Intake {
         this.group = group;
         this.tables = tables;
         this.drafts = new DraftReports(env);
-        this.expirer = new Expirer(tables.database(), tables.housekeeper()::wake, env.metrics());
+        this.expirer = new Expirer(
+                tables.database(),
+                tables.housekeeper()::wake,
+                task -> env.pool().execute(Pool.Priority.BULK, task),
+                env.metrics());
         this.feeds = newFeeds();
         this.verdicts = new Verdicts(tables.standing());
     }
