@@ -66,6 +66,20 @@ public final class MapImage implements RowMapView {
         return spilled == null ? null : spilled.get(key);
     }
 
+    /** See {@link SpillingMap#earlyRead}. */
+    @Nullable
+    EarlyRead earlyRead(Slice key) {
+        if (spilled == null || !spilled.mayHave(key)) {
+            return null;
+        }
+        for (Layer layer : layers) {
+            if (layer.decides(key)) {
+                return null;
+            }
+        }
+        return new EarlyRead(spilled, key);
+    }
+
     @Override
     public long pageEnd(long place) {
         if (place < floor) {

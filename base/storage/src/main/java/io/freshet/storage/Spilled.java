@@ -30,7 +30,11 @@ public final class Spilled {
         }
     }
 
-    private record Read(Slice key, @Nullable Slice value) {}
+    record Read(Slice key, @Nullable Slice value) {
+        boolean isShort() {
+            return key.length() + (value == null ? 0 : value.length()) <= MAX_RECENT_BYTES;
+        }
+    }
 
     private final Files files;
     private final long size;
@@ -95,22 +99,37 @@ public final class Spilled {
 
     @Nullable
     Slice get(Slice key) {
-        if (rankOf(key) > ceiling) {
+        if (!mayHave(key)) {
             return null;
         }
         long place = key.place();
-        int slot = (int) place & (recent.length - 1);
-        Read last = recent[slot];
+        Read last = recent[slotOf(place)];
         if (last != null && last.key.equals(key)) {
             return last.value;
         }
+        Read read = read(place, key);
+        if (read.isShort()) {
+            remember(place, read);
+        }
+        return read.value;
+    }
+
+    boolean mayHave(Slice key) {
+        return rankOf(key) <= ceiling;
+    }
+
+    Read read(long place, Slice key) {
         byte[] onDisk = keyOnDisk(place, key);
         byte[] found = entries.get(onDisk);
-        Slice value = found == null ? null : Slice.of(found);
-        if (onDisk.length + (found == null ? 0 : found.length) <= MAX_RECENT_BYTES) {
-            recent[slot] = new Read(keyIn(onDisk), value);
-        }
-        return value;
+        return new Read(keyIn(onDisk), found == null ? null : Slice.of(found));
+    }
+
+    void remember(long place, Read read) {
+        recent[slotOf(place)] = read;
+    }
+
+    private int slotOf(long place) {
+        return (int) place & (recent.length - 1);
     }
 
     /** About how many entries there are. */

@@ -133,6 +133,11 @@ public final class SpillingMap implements RowMap {
         return surelyLacks(key) ? null : reader().get(key);
     }
 
+    /** What a lookup of this key would now read from disk, if anything. The key's bytes must not change. */
+    public @Nullable EarlyRead earlyRead(Slice key) {
+        return lower == null ? null : lower.reader.earlyRead(key);
+    }
+
     @Override
     public long pageEnd(long place) {
         return reader().pageEnd(place);

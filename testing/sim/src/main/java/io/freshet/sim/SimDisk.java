@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +25,10 @@ public final class SimDisk implements Disk {
     private final List<SimScratchFile> scratch = new ArrayList<>();
     private long capacity = 1L << 40;
     private boolean isScratchFull;
+    private final BooleanSupplier isOnLoop;
     private boolean refusesMaps;
     private int mapsRefused;
+    private long lookupsOnLoops;
     private long syncNanos;
     private long syncedNanos;
 
@@ -36,7 +39,8 @@ public final class SimDisk implements Disk {
         private Copy() {}
     }
 
-    SimDisk(SplittableRandom random, LongSupplier wallMicros) {
+    SimDisk(SplittableRandom random, LongSupplier wallMicros, BooleanSupplier isOnLoop) {
+        this.isOnLoop = isOnLoop;
         this.wallMicros = wallMicros;
         this.random = random;
     }
@@ -98,6 +102,15 @@ public final class SimDisk implements Disk {
         refusesMaps = true;
     }
 
+    /** How many lookups in its maps a loop has had to wait for. */
+    public long lookupsOnLoops() {
+        return lookupsOnLoops;
+    }
+
+    void noteLookup() {
+        lookupsOnLoops += isOnLoop.getAsBoolean() ? 1 : 0;
+    }
+
     public int mapsRefused() {
         return mapsRefused;
     }
@@ -152,12 +165,12 @@ public final class SimDisk implements Disk {
             mapsRefused++;
             throw new DiskException("cannot create a map: No space left on device", null);
         }
-        return new SimMap();
+        return new SimMap(this);
     }
 
     @Override
     public List<DiskMap.SavedFile> saveMap(DiskMap map, String prefix) {
-        return ((SimMap) map).save(this, prefix);
+        return ((SimMap) map).save(prefix);
     }
 
     @Override

@@ -4,7 +4,6 @@ import io.freshet.core.Check;
 import io.freshet.core.Hashing;
 import io.freshet.core.codec.Codec;
 import io.freshet.core.storage.DiskMap;
-import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.disk.DiskFile;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -22,9 +21,10 @@ public final class SimMap implements DiskMap {
 
     private record Saved(Map<byte[], byte[]> entries) {}
 
-    private record Frozen(NavigableMap<byte[], byte[]> entries) implements Snapshot {
+    private record Frozen(NavigableMap<byte[], byte[]> entries, SimDisk disk) implements Snapshot {
         @Override
         public byte @Nullable [] get(byte[] key) {
+            disk.noteLookup();
             return entries.get(key);
         }
 
@@ -47,10 +47,16 @@ public final class SimMap implements DiskMap {
         }
     }
 
+    private final SimDisk disk;
+
     /** Replaced, and never changed, once a snapshot may have it. */
     private NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
 
-    static @Nullable SimMap open(Disk disk, String prefix, List<SavedFile> files) {
+    SimMap(SimDisk disk) {
+        this.disk = disk;
+    }
+
+    static @Nullable SimMap open(SimDisk disk, String prefix, List<SavedFile> files) {
         SavedFile saved = files.getFirst();
         if (!disk.exists(prefix + saved.name())) {
             return null;
@@ -60,13 +66,13 @@ public final class SimMap implements DiskMap {
             if (Hashing.hash(bytes) != saved.checksum()) {
                 return null;
             }
-            SimMap map = new SimMap();
+            SimMap map = new SimMap(disk);
             map.entries.putAll(SAVED.decode(bytes).entries());
             return map;
         }
     }
 
-    List<SavedFile> save(Disk disk, String prefix) {
+    List<SavedFile> save(String prefix) {
         byte[] bytes = SAVED.encode(new Saved(entries));
         try (DiskFile file = disk.open(prefix + FILE)) {
             file.write(0, ByteBuffer.wrap(bytes));
@@ -93,12 +99,12 @@ public final class SimMap implements DiskMap {
 
     @Override
     public Snapshot snapshot() {
-        return new Frozen(entries);
+        return new Frozen(entries, disk);
     }
 
     @Override
     public DiskMap copy() {
-        SimMap copy = new SimMap();
+        SimMap copy = new SimMap(disk);
         copy.entries = entries;
         return copy;
     }

@@ -52,7 +52,8 @@ public final class SimNode {
         this.simulation = simulation;
         this.name = name;
         this.random = random;
-        this.disk = new SimDisk(random.split(), this::wallMicros);
+        this.disk = new SimDisk(
+                random.split(), this::wallMicros, () -> simulation.scheduler().thread() instanceof SimEnv);
     }
 
     /** The node's name. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The values that a WHERE clause allows some columns to have, when it allows only a list of them. */
 final class Equalities {
+    private static final int MOST_LISTED_ROWS = 128;
 
     private final KeyEncoder encoder;
     private final List<Scalar[]> alternatives;
@@ -37,6 +38,17 @@ final class Equalities {
     static @Nullable Equalities ofKey(Expr where, TableDef table) {
         List<List<Expr>> lists = KeyLists.ofKey(where, table);
         return lists == null ? null : new Equalities(KeyEncoder.ofPrimaryKey(table), lists, table.hasNullableKey());
+    }
+
+    /** The primary keys of a VALUES list. Null if the table makes them up, or there are many. */
+    static @Nullable Equalities ofRows(List<List<Expr>> rows, TableDef table) {
+        if (table.hasSerialKey() || rows.size() > MOST_LISTED_ROWS) {
+            return null;
+        }
+        List<List<Expr>> lists = rows.stream()
+                .map(row -> table.primaryKey().stream().map(row::get).toList())
+                .toList();
+        return new Equalities(KeyEncoder.ofPrimaryKey(table), lists, table.hasNullableKey());
     }
 
     /** The values that the columns may have. A NULL is left out, unless a key may hold one. Any thread may call it. */

@@ -51,6 +51,12 @@ final class RowFinder {
         }
     }
 
+    /** The primary keys that it looks up, if that is how it finds its rows. */
+    @Nullable
+    Equalities keys() {
+        return keys;
+    }
+
     /** Chooses how to find the rows, and notes the read. Returns null if that can't start in this turn. */
     @Nullable
     Candidates open(Execution.Inputs inputs, Turn turn) {

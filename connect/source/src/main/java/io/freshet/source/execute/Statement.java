@@ -1,6 +1,9 @@
 package io.freshet.source.execute;
 
 import io.freshet.core.SqlError;
+import io.freshet.core.row.Allowance;
+import io.freshet.core.row.Effort;
+import io.freshet.core.storage.Slice;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
@@ -9,7 +12,10 @@ import io.freshet.plan.TableDef;
 import io.freshet.plan.TableNotes;
 import io.freshet.plan.Write;
 import io.freshet.source.Operation;
+import io.freshet.source.state.Database;
+import io.freshet.source.state.Table;
 import io.freshet.source.wire.WriterProtocol;
+import io.freshet.storage.EarlyRead;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -23,9 +29,15 @@ public final class Statement {
     private @Nullable Compiled compiled;
     private @Nullable UsedColumns used;
 
+    /** @param keys the primary keys that it will look up, if those are known before it runs */
     private record Compiled(
             Function<Execution.Inputs, Execution> start,
-            @Nullable RowExpressions returned) {}
+            @Nullable RowExpressions returned,
+            @Nullable Equalities keys) {
+        Compiled(Function<Execution.Inputs, Execution> start, @Nullable RowExpressions returned) {
+            this(start, returned, null);
+        }
+    }
 
     /** Its expressions are compiled when it first runs, where a failure has a transaction to be reported to. */
     public Statement(WriterProtocol.Template template) {
@@ -65,6 +77,33 @@ public final class Statement {
         return template instanceof WriterProtocol.FenceTemplate fence
                 ? Objects.requireNonNullElse(fence.joint(), 0L)
                 : null;
+    }
+
+    /** Adds what a run of this step would read from its table's files, as far as that can be told cheaply. A first run tells nothing. */
+    public void addEarlyReads(Database database, WriterProtocol.Step step, List<EarlyRead> reads) {
+        Equalities keys = compiled == null ? null : compiled.keys();
+        Table table = keys == null ? null : database.find(tableId());
+        if (keys == null || table == null || !table.hasSpilled()) {
+            return;
+        }
+        for (Slice key : keysOf(keys, step)) {
+            EarlyRead read = table.earlyRead(key);
+            if (read != null) {
+                reads.add(read);
+            }
+        }
+    }
+
+    private static List<Slice> keysOf(Equalities keys, WriterProtocol.Step step) {
+        try {
+            Bindings bindings = new Bindings(Datum.fromRow(step.parameters()), step.nowMicros());
+            return new Effort()
+                    .ifLight(() -> Allowance.within(() -> keys.keys(keys.values(bindings))))
+                    .orElse(List.of());
+        } catch (RuntimeException | StackOverflowError _) {
+            // The run will meet the same, and has a transaction to report it to.
+            return List.of();
+        }
     }
 
     boolean isFence() {
@@ -128,31 +167,40 @@ public final class Statement {
     private static Compiled compile(Operation.Scan scan) {
         RowFinder finder = new RowFinder(scan.table(), scan.where());
         return new Compiled(
-                inputs -> new MatchingRows.Select(inputs, finder, scan.limit()), new RowExpressions(scan.outputs()));
+                inputs -> new MatchingRows.Select(inputs, finder, scan.limit()),
+                new RowExpressions(scan.outputs()),
+                finder.keys());
     }
 
     private Compiled compile(Write write, @Nullable RowExpressions returned) {
         return switch (write) {
             case Write.Insert insert -> {
                 List<Scalar[]> rows = compileValues(insert.rows());
-                yield new Compiled(inputs -> NewRows.ofValues(inputs, rows, NewRows.insertInto(inputs)), returned);
+                yield new Compiled(
+                        inputs -> NewRows.ofValues(inputs, rows, NewRows.insertInto(inputs)),
+                        returned,
+                        Equalities.ofRows(insert.rows(), shape.definition()));
             }
             case Write.Upsert upsert -> {
                 List<Scalar[]> rows = compileValues(upsert.insert().rows());
                 Upserts upserts = new Upserts(shape, upsert);
-                yield new Compiled(inputs -> NewRows.ofValues(inputs, rows, upserts.storeInto(inputs)), returned);
+                yield new Compiled(
+                        inputs -> NewRows.ofValues(inputs, rows, upserts.storeInto(inputs)),
+                        returned,
+                        Equalities.ofRows(upsert.insert().rows(), shape.definition()));
             }
             case Write.Returning returning -> compile(returning.write(), new RowExpressions(returning.outputs()));
             case Write.Update update -> {
                 RowFinder finder = new RowFinder(update.table(), update.where());
                 Assignments assignments = new Assignments(shape, update.assignments(), 0);
-                yield new Compiled(inputs -> new MatchingRows.Update(inputs, finder, assignments), returned);
+                yield new Compiled(
+                        inputs -> new MatchingRows.Update(inputs, finder, assignments), returned, finder.keys());
             }
             case Write.Delete delete
             when returned == null && delete.where().equals(Exprs.TRUE) -> new Compiled(Statement::deleteAll, null);
             case Write.Delete delete -> {
                 RowFinder finder = new RowFinder(delete.table(), delete.where());
-                yield new Compiled(inputs -> new MatchingRows.Delete(inputs, finder), returned);
+                yield new Compiled(inputs -> new MatchingRows.Delete(inputs, finder), returned, finder.keys());
             }
             case Write.Truncate truncate ->
                 new Compiled(truncate.restarts() == null ? Statement::truncate : Statement::restart, null);

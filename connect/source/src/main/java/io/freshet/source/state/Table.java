@@ -8,6 +8,7 @@ import io.freshet.core.storage.Slice;
 import io.freshet.plan.TableDef;
 import io.freshet.source.log.Bundles;
 import io.freshet.source.log.LogEntry;
+import io.freshet.storage.EarlyRead;
 import io.freshet.storage.MapOwner;
 import io.freshet.storage.Spilled;
 import io.freshet.storage.SpillingMap;
@@ -139,6 +140,11 @@ public final class Table implements MapOwner {
             }
         }
         return base.get(key);
+    }
+
+    /** See {@link SpillingMap#earlyRead}. */
+    public @Nullable EarlyRead earlyRead(Slice key) {
+        return base.earlyRead(key);
     }
 
     /** Brings in the memory that lookups of these places will need. */

@@ -24,6 +24,7 @@ import io.freshet.source.state.Housekeeper;
 import io.freshet.source.state.Receipts;
 import io.freshet.source.state.Table;
 import io.freshet.source.wire.WriterProtocol;
+import io.freshet.storage.EarlyRead;
 import io.freshet.storage.SpillingMap;
 import io.freshet.storage.Storage;
 import java.time.Duration;
@@ -66,6 +67,7 @@ final class Scheduler {
     private final Pipelines pipelines;
     private final Archiver archiver;
     private final ExpiryCommits expiry;
+    private final EarlyReads earlyReads;
     private final TimeSlice slice;
     private List<Submission> parked = new ArrayList<>();
 
@@ -127,6 +129,7 @@ final class Scheduler {
         this.expiry = new ExpiryCommits(env, housekeeper, parts, lane, continuity::takesRequests);
         this.pipelines = new Pipelines(context, proposer, committer, fences, preparations, lane::allowsAtOnce);
         this.archiver = new Archiver(env, database, proposer, definitions, lane::isCommitting);
+        this.earlyReads = new EarlyReads(env, database, this::run);
     }
 
     /** Finishes the drops that an earlier primary began. */
@@ -192,12 +195,17 @@ final class Scheduler {
             repeats.add(submission);
             proposer.whenAcknowledged(() -> {
                 if (repeats.remove(submission)) {
-                    run(submission);
+                    earlyReads.prepare(submission);
                 }
             });
         } else {
-            run(submission);
+            earlyReads.prepare(submission);
         }
+    }
+
+    /** Whether requests queue for their rows to be read. */
+    boolean awaitsFiles() {
+        return earlyReads.isFull();
     }
 
     void giveWay(Submission.Owner transaction) {
@@ -229,14 +237,19 @@ final class Scheduler {
         Predicate<Submission> dropped = submission -> which.test(submission.transaction());
         parked.removeIf(dropped);
         repeats.removeIf(dropped);
-
+        earlyReads.forget(dropped);
         kept.forget(which);
         lane.forget(which);
     }
 
-    /** Calls back as soon as the requests that are waiting hold little enough for another big one to be read. */
+    /** Calls back as soon as the requests that are waiting are few and small enough for another to be read. */
     void whenRoom(Runnable then) {
-        if (lane.queuedBytes() + parked.stream().mapToLong(Submission::byteSize).sum() <= MAX_WAITING_BYTES) {
+        if (!awaitsFiles()
+                && lane.queuedBytes()
+                                + parked.stream()
+                                        .mapToLong(Submission::byteSize)
+                                        .sum()
+                        <= MAX_WAITING_BYTES) {
             then.run();
         } else {
             env.schedule(ROOM_POLL, () -> whenRoom(then));
@@ -258,6 +271,7 @@ final class Scheduler {
 
     void stop() {
         parked.clear();
+        earlyReads.forget(_ -> true);
         lane.stop();
         preparations.stop();
         fences.stop();
@@ -286,6 +300,7 @@ final class Scheduler {
             if (parkAtFence(submission)) {
                 return;
             }
+            submission.earlyReads().forEach(EarlyRead::offer);
             if (submission.run().firstStep() > 0 || submission.run().then() == WriterProtocol.Then.KEEP) {
                 lane.add(submission);
             } else {

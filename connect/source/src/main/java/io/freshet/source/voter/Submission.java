@@ -9,6 +9,7 @@ import io.freshet.source.execute.Statement;
 import io.freshet.source.log.LastNumber;
 import io.freshet.source.log.Receipt;
 import io.freshet.source.wire.WriterProtocol;
+import io.freshet.storage.EarlyRead;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongPredicate;
@@ -18,13 +19,16 @@ import java.util.function.LongPredicate;
  *
  * @param followers the statements of its pipeline's later transactions
  * @param arrival its place among this leadership's requests
+ * @param earlyReads which {@link EarlyReads} adds
  */
 record Submission(
         WriterSession session,
         WriterProtocol.Run run,
         List<Job.Call> calls,
         List<List<Job.Call>> followers,
-        long arrival) {
+        long arrival,
+        List<EarlyRead> earlyReads) {
+    private static final long BIG_BYTES = 64 << 10;
     private static final long MAX_RECEIPT_BYTES = 256 << 10;
 
     /** Names one transaction among those of all sessions. */
@@ -36,7 +40,7 @@ record Submission(
 
     /** One of its followers, as a request by itself. */
     Submission follower(int index) {
-        return new Submission(session, run, followers.get(index), List.of(), arrival);
+        return new Submission(session, run, followers.get(index), List.of(), arrival, List.of());
     }
 
     /** The size of the values and statements that came with it. */
@@ -46,6 +50,10 @@ record Submission(
             bytes += byteSize(follower);
         }
         return bytes;
+    }
+
+    boolean isBig() {
+        return byteSize() > BIG_BYTES;
     }
 
     private static long byteSize(List<Job.Call> calls) {

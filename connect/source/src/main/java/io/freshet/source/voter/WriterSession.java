@@ -23,8 +23,6 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
     /** The most that is added to a link which is full already. */
     private static final long MAX_OVERTAKING_BYTES = 8 << 10;
 
-    private static final long BIG_REQUEST_BYTES = 64 << 10;
-
     private final WriterLink<WriterProtocol.Reply> link;
     private final Scheduler scheduler;
     private final Continuity continuity;
@@ -76,7 +74,13 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
                 scheduler.decide(decide, fate -> send(new WriterProtocol.Decided(decide.id(), fate)));
             case WriterProtocol.Tied tied -> scheduler.noteTied(tied);
             case WriterProtocol.Run run ->
-                submit(new Submission(this, run, resolve(run.steps()), resolveFollowers(run), scheduler.nextArrival()));
+                submit(new Submission(
+                        this,
+                        run,
+                        resolve(run.steps()),
+                        resolveFollowers(run),
+                        scheduler.nextArrival(),
+                        new ArrayList<>()));
             case WriterProtocol.Answered answered -> scheduler.dropReceipts(writer(), answered);
             case WriterProtocol.Forget forget ->
                 scheduler.forget(new Submission.Owner(this, forget.transaction())::equals);
@@ -88,7 +92,7 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
 
     private void submit(Submission submission) {
         scheduler.submit(submission);
-        if (submission.byteSize() > BIG_REQUEST_BYTES) {
+        if (submission.isBig() || scheduler.awaitsFiles()) {
             pauseUntil(scheduler::whenRoom);
         }
     }
