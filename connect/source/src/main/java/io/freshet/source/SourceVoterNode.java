@@ -3,6 +3,7 @@ package io.freshet.source;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
+import io.freshet.source.voter.Rehearsals;
 import io.freshet.source.voter.Voter;
 
 /** A voting member of a source. */
@@ -15,7 +16,9 @@ public final class SourceVoterNode implements Node {
 
     /** Starts the node on this loop. It recovers in the background. */
     public static Node start(Env env) {
-        return new SourceVoterNode(new Voter(env));
+        Voter voter = new Voter(env);
+        Rehearsals.start(env, voter::status);
+        return new SourceVoterNode(voter);
     }
 
     @Override

@@ -8,7 +8,6 @@ import io.freshet.core.Check;
 import io.freshet.core.codec.Codec;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.NodeStatus;
-import io.freshet.source.execute.Rehearsal;
 import io.freshet.source.log.CommittedEntry;
 import io.freshet.source.log.EntryWindow;
 import io.freshet.source.log.LogEntry;
@@ -22,16 +21,13 @@ import io.freshet.source.wire.ProbeProtocol;
 import io.freshet.source.wire.WitnessProtocol;
 import io.freshet.source.wire.WriterProtocol;
 import io.freshet.storage.SpillingMap;
-import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A source's state machine, and the primary on top of it during each leadership. */
 public final class Voter implements StateMachine<LogPoint> {
     static final Codec<LogEntry> COMMANDS = Codec.of(LogEntry.class);
-
-    /** By then a cluster has started, and no longer needs every core. */
-    private static final Duration REHEARSAL_DELAY = Duration.ofSeconds(8);
 
     private final Env env;
     private final ReplicatedGroup<LogPoint> group;
@@ -42,10 +38,14 @@ public final class Voter implements StateMachine<LogPoint> {
 
     /** Joins the group, and serves writers, probes and replicas whenever it leads. */
     public Voter(Env env) {
+        this(env, machine -> ReplicatedGroup.start(env, machine));
+    }
+
+    Voter(Env env, Function<StateMachine<LogPoint>, ReplicatedGroup<LogPoint>> joining) {
         this.env = env;
         this.database = emptyDatabase(env);
         this.window = EntryWindow.ofVoter(env);
-        this.group = ReplicatedGroup.start(env, this);
+        this.group = joining.apply(this);
         this.housekeeper =
                 new Housekeeper(env, group.storage(), () -> database, () -> primary == null || primary.admitsMerge());
         // A follower never searches its tables, but may have to take the full load at any moment.
@@ -54,7 +54,6 @@ public final class Voter implements StateMachine<LogPoint> {
         group.serve(ProbeProtocol.PROTOCOL, link -> primary().acceptProbe(link));
         group.serve(WitnessProtocol.PROTOCOL, link -> primary().acceptWitness(link));
         group.serve(FeedProtocol.PROTOCOL, link -> primary().acceptReplica(link));
-        env.schedule(REHEARSAL_DELAY, () -> env.offload(Rehearsal::run, () -> {}));
     }
 
     public NodeStatus status() {
@@ -127,7 +126,7 @@ public final class Voter implements StateMachine<LogPoint> {
         return new Database(Database.Use.VOTER, LogPoint.origin(env.config()));
     }
 
-    private Primary primary() {
+    Primary primary() {
         return Check.notNull(primary, "the primary");
     }
 }
