@@ -35,14 +35,15 @@ class RehearsalTest {
     }
 
     @Test
-    void itsRequestsAllChangeRowsAndLeaveNothingOnDisk() {
+    void itsRequestsChangeRowsAndLeaveNothingOnDisk() {
         WriterProtocol.Reply last = sim.await(done -> node.start(env -> {
             Rehearsal.start(env, 5000, done);
             return env;
         }));
 
         assertThat(last).isInstanceOfSatisfying(WriterProtocol.Done.class, done -> {
-            assertThat(done.position()).isGreaterThan(4000);
+            // The first changes are of rows that were never inserted.
+            assertThat(done.position()).isEqualTo(4000);
             assertThat(done.effects())
                     .extracting(TransactionResult.Effect::count)
                     .containsOnly(1L);
