@@ -86,7 +86,7 @@ db.execute(f"CREATE SOURCE m FROM MYSQL (primary '{primary.url}', replicas '{rep
 db.execute("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM m.t")
 primary.rows("INSERT INTO shop.t VALUES (1)")
 assert until(lambda: attempt(db, "TABLE v") == [(1,)], 60), "the control did not appear"
-assert attempt(db, STATE)[0][2] == f"127.0.0.1:{replica.port}"
+assert attempt(db, STATE)[0][2] == f"127.0.0.1:{primary.port}"
 
 replica.rows(
     f"CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = {other.port}, SOURCE_USER = 'root',"

@@ -99,7 +99,7 @@ db.execute(f"CREATE SOURCE a FROM MYSQL {SERVERS}")
 assert until(
     lambda: (
         attempt(db, "SELECT state, decoding_server FROM freshet.sources")
-        == [("streaming", f"127.0.0.1:{replica.port}")]
+        == [("streaming", f"127.0.0.1:{primary.port}")]
     ),
     60,
 )

@@ -86,8 +86,8 @@ db.execute(f"CREATE SOURCE m FROM MYSQL (primary '{first.url}', replicas '{secon
 
 def fail_over(old, new, row, loses):
     """Gives whether fresh reads then have the new primary's rows, or are refused."""
-    reading_new = [("streaming", f"127.0.0.1:{new.port}")]
-    assert until(lambda: attempt(db, STATE) == reading_new and attempt(db, ROWS) == old.rows("TABLE shop.t"), 60)
+    reading_old = [("streaming", f"127.0.0.1:{old.port}")]
+    assert until(lambda: attempt(db, STATE) == reading_old and attempt(db, ROWS) == old.rows("TABLE shop.t"), 60)
     new.rows("STOP REPLICA", "RESET REPLICA ALL")
     if loses:
         old.rows("INSERT INTO shop.t VALUES (9)")

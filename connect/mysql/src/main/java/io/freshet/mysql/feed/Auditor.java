@@ -2,7 +2,6 @@ package io.freshet.mysql.feed;
 
 import io.freshet.mysql.log.Ledger;
 import io.freshet.mysql.log.Outbox;
-import io.freshet.mysql.server.Channels;
 import io.freshet.mysql.server.Sessions;
 import io.freshet.mysql.server.Sighting;
 import java.io.IOException;
@@ -15,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Compares the replicas' logs with what was taken from other servers, beside one connection's stream. So a promotion leaves little to
+ * Compares the replicas' logs with what was taken from the primary, beside one connection's stream. So a promotion leaves little to
  * compare, and none of that has been purged.
  */
 final class Auditor {
@@ -25,7 +24,6 @@ final class Auditor {
     /** A server finds a transaction by reading its file from the start. */
     private static final Duration REST = Duration.ofMinutes(1);
 
-    private final Route route;
     private final Servers lookouts;
     private final Sessions sessions;
     private final Outbox outbox;
@@ -35,8 +33,7 @@ final class Auditor {
 
     private final Set<String> failed = new HashSet<>();
 
-    Auditor(Route route, Servers lookouts, Sessions sessions, Outbox outbox) {
-        this.route = route;
+    Auditor(Servers lookouts, Sessions sessions, Outbox outbox) {
         this.lookouts = lookouts;
         this.sessions = sessions;
         this.outbox = outbox;
@@ -69,10 +66,10 @@ final class Auditor {
                 return;
             }
             failed.add(replica.uuid());
-            if (audit == Lineage.Audit.OTHERS
-                    || (audit == Lineage.Audit.EMPTIED && replica.channels().filters() != Channels.Filters.OF_HOST)) {
-                LOG.warn("The replica {} has skipped or filtered commits, so it is not read", replica.server());
-                route.avoid(replica, Trust.FOR_GOOD);
+            if (audit != Lineage.Audit.PURGED) {
+                LOG.warn(
+                        "The replica {} has skipped or filtered commits, so its promotion would cost a new snapshot",
+                        replica.server());
             }
         } catch (IOException e) {
             // It is tried again, at the latest when that server is promoted.

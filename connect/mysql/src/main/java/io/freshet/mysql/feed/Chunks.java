@@ -88,21 +88,17 @@ final class Chunks {
         }
     }
 
-    /** Whether a chunk has lately been read. */
-    boolean isBusy() {
-        return System.nanoTime() - usedAtNanos < KEPT_IDLE.toNanos();
-    }
-
     /** Ends the sessions, if no chunk has been read for a while. */
     void closeIdle() {
-        for (Session session; !isBusy() && (session = idle.poll()) != null; ) {
+        for (Session session;
+                System.nanoTime() - usedAtNanos > KEPT_IDLE.toNanos() && (session = idle.poll()) != null; ) {
             session.close();
         }
     }
 
     /** No limit on a query's time ends one that is waiting to send, and that keeps its table's lock. */
     private Session open() throws IOException {
-        Session session = route.openPrimary();
+        Session session = route.open();
         session.rows("SET net_write_timeout = 5");
         return session;
     }

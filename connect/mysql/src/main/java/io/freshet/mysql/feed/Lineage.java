@@ -113,14 +113,6 @@ record Lineage(Sighting server, PastLog log) {
                 && (last == null || !log.hasNoCrashSince(last.gtid(), place.taken()));
     }
 
-    /** A transaction that has been purged can't be compared. */
-    boolean hasSameLast(Place place) throws IOException {
-        Place.Stamp last = place.last();
-        return last == null
-                || server.purged().has(last.gtid())
-                || log.headerOf(last.gtid()).stamp().equals(last);
-    }
-
     /** The server must have executed them. */
     Audit audit(Ledger.Tally debt) throws IOException {
         Gtids owed = debt.gtids();
@@ -141,7 +133,9 @@ record Lineage(Sighting server, PastLog log) {
                 && to.taken().covers(from.taken())
                 && from.taken().covers(server.purged())
                 && gap.size() <= MOST_SEARCHED
-                && ((last == null || server.purged().has(last.gtid())) ? watched : hasSameLast(from));
+                && ((last == null || server.purged().has(last.gtid()))
+                        ? watched
+                        : log.headerOf(last.gtid()).stamp().equals(last));
         return leads ? log.vacatedBy(gap, server.server().database(), names) : Set.copyOf(names);
     }
 }

@@ -59,10 +59,6 @@ final class Lookout {
                     if (!seen.executed().covers(had)) {
                         throw new IOException("its GTIDs have been reset");
                     }
-                    if (!seen.writable()
-                            && seen.channels().filters() != first.channels().filters()) {
-                        throw new IOException("its filters have changed");
-                    }
                     had = seen.executed();
                     finish(seen, "", seen.atNanos());
                 }

@@ -17,7 +17,6 @@ import io.freshet.core.Check;
 import io.freshet.mysql.feed.Lineage.Verdict;
 import io.freshet.mysql.log.Binlog;
 import io.freshet.mysql.log.Decoder;
-import io.freshet.mysql.log.Header;
 import io.freshet.mysql.log.Outbox;
 import io.freshet.mysql.log.Place;
 import io.freshet.mysql.server.Charsets;
@@ -54,11 +53,6 @@ final class MysqlConnection implements Connection {
     private static final Duration USUAL_COMMIT = Duration.ofSeconds(1);
     private static final Duration LONGEST_POLL = Duration.ofMillis(50);
 
-    /** A chunk waits for the stream to pass it, so a replica that is further behind than this would set a copy's pace. */
-    private static final Duration CHUNK_PATIENCE = Duration.ofMillis(250);
-
-    private static final Duration AFTER_LAG = Duration.ofSeconds(5);
-
     /** Positions are Freshet's own, so no failover gives them another meaning. */
     private static final HistoryId HISTORY = new HistoryId("mysql".getBytes(UTF_8));
 
@@ -76,6 +70,7 @@ final class MysqlConnection implements Connection {
     private final Consumer<Observation> observer;
     private final ExecutorService threads;
     private final AtomicBoolean ended = new AtomicBoolean();
+    private final Pace pace = new Pace();
     private volatile @Nullable Route route;
     private volatile @Nullable Flow flow;
     private volatile long witnessed;
@@ -130,7 +125,7 @@ final class MysqlConnection implements Connection {
             Place place = Check.notNull(present, "the snapshot's start");
             Predicate<String> vacated = vacatedBefore(place, catalog, forgotten);
             Tables described;
-            try (Session session = chosen().openPrimary()) {
+            try (Session session = chosen().open()) {
                 described = describer().describe(session, Tables.NONE);
             }
             Tables tables = (log.origin() == null ? Tables.NONE : Tables.of(log.origin()))
@@ -209,11 +204,11 @@ final class MysqlConnection implements Connection {
             case Verdict.Unknown(String reason) -> {
                 Place start = lineage.log().end(lineage.run());
                 present = start;
-                route = Route.from(start, primary, survey, sessions, link.trust());
+                route = new Route(primary, sessions, link.trust());
                 tell(new Observation.Lost(reason));
             }
             case Verdict.Proved(Place start) -> {
-                route = Route.from(start, primary, survey, sessions, link.trust());
+                route = new Route(primary, sessions, link.trust());
                 Tables tables = Tables.of(Check.notNull(origin, "the origin"));
                 begin(log.head(), start, tables, firstDoubt(tables, start));
                 tell(new Observation.Opened(null));
@@ -284,26 +279,26 @@ final class MysqlConnection implements Connection {
     /** @param first null if the tables have just been described */
     private void begin(long head, Place place, Tables tables, Decoder.@Nullable Doubt first) {
         link.trust().follow(chosen().primary());
-        Outbox outbox = new Outbox(head, place, chosen().witnesses());
+        Outbox outbox = new Outbox(head, place, chosen().primary().uuid());
         Decoder decoder =
-                new Decoder(describer().database(), tables, outbox, new Context(), new Charsets(chosen()::openPrimary));
+                new Decoder(describer().database(), tables, outbox, new Context(), new Charsets(chosen()::open));
         flow = new Flow(outbox, decoder, new Chunks(chosen(), outbox, this::tell));
         LOG.info(
                 "Decoding source {} from {}, after {}",
                 source.name(),
-                chosen().read().server(),
+                chosen().primary().server(),
                 place.taken());
         submit(() -> {
-            try (Binlog binlog = new Binlog(chosen().openRead(), place.taken())) {
+            try (Binlog binlog = new Binlog(chosen().open(), place.taken())) {
                 decoder.read(binlog, first);
             }
         });
-        submit(new Auditor(chosen(), link.lookouts(), sessions, outbox)::run);
+        submit(new Auditor(link.lookouts(), sessions, outbox)::run);
     }
 
     /**
      * The servers are asked after the probes whose tickets it has, so none of those read a primary that had been deposed. They are also
-     * asked after its transactions were read, so the primary has committed those, and the replica had no filter.
+     * asked after its transactions were read, so the primary has committed those.
      */
     private Observation.Batch nextBatch(Origin origin) throws Stall, InterruptedException {
         Outbox.Batch batch = begun().outbox.take(BATCH_PATIENCE);
@@ -314,7 +309,8 @@ final class MysqlConnection implements Connection {
                 : link.lookouts().lately();
         witnessed = ticket;
         proved = taken;
-        requireBest(survey, taken);
+        primaryReplicates = chosen().require(survey, taken).settings().replicates();
+        begun().chunks.closeIdle();
         Observation.Described described = batch.tables() == null
                 ? null
                 : new Observation.Described(
@@ -336,37 +332,25 @@ final class MysqlConnection implements Connection {
     private Survey awaitCommitted(Gtids taken) throws Stall, InterruptedException {
         long start = System.nanoTime();
         while (true) {
-            Survey survey = link.lookouts().askAgain(chosen());
-            if (chosen().isCommitted(taken, chosen().require(survey, taken))) {
-                heldBack = null;
-                return survey;
-            }
+            Survey survey = link.lookouts().askAgain(chosen().primary());
+            Sighting primary = chosen().require(survey, taken);
             long waited = System.nanoTime() - start;
-            if (waited > USUAL_COMMIT.toNanos()) {
+            if (chosen().isCommitted(taken, primary)) {
+                heldBack = null;
+                if (pace.allows(taken, survey.besides(primary), Duration.ofNanos(waited))) {
+                    return survey;
+                }
+            } else if (waited > USUAL_COMMIT.toNanos()) {
                 heldBack = "the primary has yet to finish a commit, as when it waits for a semisynchronous replica";
             }
             TimeUnit.NANOSECONDS.sleep(Math.min(waited / 4, LONGEST_POLL.toNanos()));
         }
     }
 
-    private void requireBest(Survey survey, Gtids taken) throws Stall {
-        Sighting primary = chosen().require(survey, taken);
-        primaryReplicates = primary.settings().replicates();
-        begun().chunks.closeIdle();
-        if (!chosen().isDirect() && begun().outbox.keepsWaiting(CHUNK_PATIENCE)) {
-            throw chosen().leave("is too far behind for a copy", AFTER_LAG);
-        }
-        if (!chosen().isDirect() || !begun().chunks.isBusy()) {
-            chosen().requireBest(survey, primary, taken);
-        }
-    }
-
     private Describer describer() {
         return new Describer(
                 source,
-                chosen().primary().settings().logsCascades()
-                        && chosen().read().settings().logsCascades()
-                        && !(primaryReplicates && link.hasUnloggedCascades()));
+                chosen().primary().settings().logsCascades() && !(primaryReplicates && link.hasUnloggedCascades()));
     }
 
     private Route chosen() {
@@ -407,7 +391,7 @@ final class MysqlConnection implements Connection {
             end(e);
         } catch (IOException e) {
             Route now = route;
-            end(Stall.waiting("reading " + (now == null ? "its servers" : now.read()) + " failed ("
+            end(Stall.waiting("reading " + (now == null ? "its servers" : now.primary()) + " failed ("
                     + Confidential.mark(Sessions.describe(e)) + ")"));
         } catch (RuntimeException e) {
             // One source's odd server must not stop a node that hosts them all.
@@ -418,23 +402,13 @@ final class MysqlConnection implements Connection {
 
     private final class Context implements Decoder.Context {
         @Override
-        public void admit(Header next, boolean isEmpty) throws Stall {
-            chosen().admit(next, isEmpty);
-        }
-
-        @Override
-        public void admitMisfit() throws Stall {
-            chosen().admitMisfit();
-        }
-
-        @Override
         public void onUnloggedCascades() {
             link.noteUnloggedCascades();
         }
 
         @Override
         public Decoder.Look describe(Tables kept, Gtids executed) throws IOException {
-            try (Session session = chosen().openPrimary()) {
+            try (Session session = chosen().open()) {
                 for (long left = Route.TIMEOUT.toSeconds(); !session.awaitExecuted(executed); left--) {
                     if (left == 0) {
                         throw new IOException("it has yet to commit what it has logged");

@@ -102,7 +102,7 @@ public final class MysqlLink implements Connector.Link {
                                 head,
                                 false,
                                 true),
-                route == null ? null : route.read().server().toString(),
+                route == null ? null : route.primary().server().toString(),
                 0,
                 0,
                 connection == null ? List.of() : connection.leftOut(),

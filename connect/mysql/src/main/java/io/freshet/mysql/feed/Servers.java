@@ -17,11 +17,12 @@ record Servers(List<Lookout> lookouts) {
         return ask(_ -> PATIENCE);
     }
 
-    /** The same, but those that a connection can do without get little time, or none if they have been silent. */
-    Survey askAgain(Route route) throws InterruptedException {
+    /** The same, but all but the primary get little time, or none if they have been silent. */
+    Survey askAgain(Sighting primary) throws InterruptedException {
         long lately = System.nanoTime() - LATELY.toNanos();
-        return ask(lookout ->
-                route.uses(lookout.server()) ? PATIENCE : lookout.since(lately) == null ? Duration.ZERO : FOR_OTHERS);
+        return ask(lookout -> lookout.server().equals(primary.server())
+                ? PATIENCE
+                : lookout.since(lately) == null ? Duration.ZERO : FOR_OTHERS);
     }
 
     Survey lately() {

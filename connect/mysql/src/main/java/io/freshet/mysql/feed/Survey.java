@@ -4,9 +4,7 @@ import io.freshet.connect.api.Confidential;
 import io.freshet.connect.api.Stall;
 import io.freshet.mysql.server.Gtids;
 import io.freshet.mysql.server.Sighting;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -48,30 +46,8 @@ record Survey(List<Sighting> answering, List<String> silences) {
         return best.getFirst();
     }
 
-    /** The furthest replica that can go on from a set of transactions, once it has them. */
-    Optional<Sighting> replicaFor(Gtids taken, Sighting primary, Predicate<Sighting> isTrusted) {
-        return answering.stream()
-                .filter(seen -> isSoundReplica(seen, primary))
-                .filter(seen -> taken.covers(seen.purged())
-                        && taken.covers(seen.executed().from(seen.uuid())))
-                .filter(isTrusted)
-                .max(Comparator.comparingLong(seen -> seen.executed().size()));
-    }
-
-    /** What a server says now, unless it has been out of sight since. */
-    Optional<Sighting> after(Sighting earlier) {
-        return answering.stream().filter(seen -> seen.continues(earlier)).findFirst();
-    }
-
-    /** A busy primary may have been asked first, and sent more since. */
-    private static boolean isSoundReplica(Sighting seen, Sighting primary) {
-        Gtids ahead = seen.executed().minus(primary.known());
-        return !seen.writable()
-                && !seen.uuid().equals(primary.uuid())
-                && seen.settings().objections().isEmpty()
-                && seen.settings().asReplica().isEmpty()
-                && seen.settings().foldsNames() == primary.settings().foldsNames()
-                && ahead.equals(primary.own(ahead));
+    List<Sighting> besides(Sighting primary) {
+        return those(answering, seen -> !seen.uuid().equals(primary.uuid()));
     }
 
     private static List<Sighting> those(List<Sighting> all, Predicate<Sighting> test) {

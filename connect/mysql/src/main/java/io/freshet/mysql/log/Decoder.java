@@ -29,14 +29,8 @@ import org.slf4j.LoggerFactory;
 public final class Decoder {
     /** What it needs of its connection. */
     public interface Context {
-        /** Throws if a transaction may not be taken from this server. It is asked at its start, and again if it proves empty. */
-        void admit(Header next, boolean isEmpty) throws Stall;
-
         /** Gives those of the kept tables that are as they were, and new copies of all others, once the server has executed these. */
         Look describe(Tables kept, Gtids executed) throws IOException, InterruptedException;
-
-        /** Throws if this server's table, and not the primary's, may be why its log has other columns. */
-        void admitMisfit() throws Stall;
 
         /** The log has a change whose cascades it lacks. */
         void onUnloggedCascades();
@@ -152,19 +146,15 @@ public final class Decoder {
         }
     }
 
-    private void begin(Header next) throws IOException, Stall {
+    private void begin(Header next) throws IOException {
         if (header != null || outbox.taken().has(next.gtid())) {
             throw new IOException("the log has the transaction " + next.gtid() + " out of place");
         }
-        context.admit(next, false);
         header = next;
         isEmpty = true;
     }
 
-    private void commit() throws IOException, Stall, InterruptedException {
-        if (isEmpty) {
-            context.admit(header(), true);
-        }
+    private void commit() throws IOException, InterruptedException {
         outbox.commit(header().stamp(), isEmpty, counts ? edits : null, bytes);
         header = null;
         preparing = null;
@@ -268,7 +258,6 @@ public final class Decoder {
         if (copy.map.readLayout(body)) {
             maps.put(number, copy.map);
         } else {
-            context.admitMisfit();
             doubt(
                     Effect.changing(copy.map.table().name()::equals),
                     "the log has other columns for it than the catalog had");

@@ -88,13 +88,9 @@ public record Ledger(Tally all, List<Witness> witnesses) {
                 witnesses.stream().filter(other -> !other.uuid.equals(uuid)).toList());
     }
 
-    /** With more transactions, which these servers have. */
-    Ledger after(Tally more, List<String> uuids) {
-        Ledger next = new Ledger(all.plus(more), witnesses);
-        for (String uuid : uuids) {
-            next = next.settled(uuid, more);
-        }
-        return next;
+    /** With more transactions, which this server has. */
+    Ledger after(Tally more, String uuid) {
+        return new Ledger(all.plus(more), witnesses).settled(uuid, more);
     }
 
     private Tally knownOf(String uuid) {

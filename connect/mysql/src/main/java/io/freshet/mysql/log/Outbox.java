@@ -34,7 +34,7 @@ public final class Outbox {
      */
     public record Batch(@Nullable Tables tables, Predicate<String> vacated, long after, List<Change> changes) {}
 
-    private record Waiter(Gtids set, LongConsumer onPassed, long sinceNanos) {}
+    private record Waiter(Gtids set, LongConsumer onPassed) {}
 
     private final Numbering numbering;
     private final Recent recent = new Recent();
@@ -44,7 +44,7 @@ public final class Outbox {
 
     private final Deque<Gtids> wanted = new ArrayDeque<>();
     private final List<Waiter> waiters = new ArrayList<>();
-    private final List<String> witnesses;
+    private final String primary;
     private final Ledger.Counter counter = new Ledger.Counter();
     private Gtids taken;
     private Place.@Nullable Stamp last;
@@ -64,10 +64,10 @@ public final class Outbox {
     private boolean inPieces;
     private boolean due = true;
 
-    /** @param witnesses the UUIDs of the servers that have all that it takes */
-    public Outbox(long head, Place place, List<String> witnesses) {
+    /** @param primary the UUID of the server whose log it takes */
+    public Outbox(long head, Place place, String primary) {
         this.numbering = new Numbering(head);
-        this.witnesses = witnesses;
+        this.primary = primary;
         this.taken = place.taken();
         this.last = place.last();
         this.ledger = place.ledger();
@@ -89,11 +89,6 @@ public final class Outbox {
         ledger = ledger.settled(uuid, debt);
     }
 
-    /** Whether a task has been waiting so long {@linkplain #whenPassed for a position}. */
-    public synchronized boolean keepsWaiting(Duration time) {
-        return !waiters.isEmpty() && System.nanoTime() - waiters.getFirst().sinceNanos > time.toNanos();
-    }
-
     /** Has a batch come as soon as the stream has these. */
     public synchronized void want(Gtids set) {
         wanted.add(set);
@@ -107,7 +102,7 @@ public final class Outbox {
 
     /** Gives a position that has all of these, as soon as there is one. */
     public synchronized void whenPassed(Gtids set, LongConsumer task) {
-        waiters.add(new Waiter(set, task, System.nanoTime()));
+        waiters.add(new Waiter(set, task));
         notePassed();
     }
 
@@ -184,7 +179,7 @@ public final class Outbox {
     }
 
     private Cursor cursor() {
-        ledger = ledger.after(counter.take(taken.minus(inLedger)), witnesses);
+        ledger = ledger.after(counter.take(taken.minus(inLedger)), primary);
         inLedger = taken;
         return new Place(taken, last, ledger, run).toCursor();
     }

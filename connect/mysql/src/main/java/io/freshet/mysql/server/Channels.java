@@ -8,18 +8,11 @@ import java.util.Map;
  * What a server replicates.
  *
  * @param running whether it receives another server's log, or is trying to
+ * @param filters whether it leaves out more than the tables of {@code mysql}, as hosts do
  * @param received what it has got, applied or not
  */
-public record Channels(boolean running, Filters filters, Gtids received) {
-    public static final Channels NONE = new Channels(false, Filters.NONE, Gtids.NONE);
-
-    /** A transaction that they leave out is logged as an empty one. */
-    public enum Filters {
-        NONE,
-        /** Hosts leave out tables of their own. */
-        OF_HOST,
-        ANY
-    }
+public record Channels(boolean running, boolean filters, Gtids received) {
+    public static final Channels NONE = new Channels(false, false, Gtids.NONE);
 
     private static final List<String> OF_TABLES = List.of("Replicate_Ignore_Table", "Replicate_Wild_Ignore_Table");
 
@@ -38,7 +31,7 @@ public record Channels(boolean running, Filters filters, Gtids received) {
                 && tables.stream().allMatch(names -> names.matches("(mysql\\.[^,]*(,|$))+"));
         return new Channels(
                 valuesOf(all, List.of("Replica_IO_Running")).stream().anyMatch(state -> !state.equals("No")),
-                !isOfHost ? Filters.ANY : tables.isEmpty() ? Filters.NONE : Filters.OF_HOST,
+                !isOfHost,
                 Gtids.parse(String.join(",", valuesOf(all, List.of("Retrieved_Gtid_Set")))));
     }
 

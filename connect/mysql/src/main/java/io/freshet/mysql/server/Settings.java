@@ -99,7 +99,7 @@ public record Settings(
                 objections.add("leaves statements out of its log: start it without binlog-do-db and binlog-ignore-db");
             }
             channels = Channels.of(session);
-            if (channels.filters() == Channels.Filters.ANY) {
+            if (channels.filters()) {
                 asReplica.add("filters what it replicates: start it without the replicate-* options, or leave it out");
             }
         } catch (IOException e) {

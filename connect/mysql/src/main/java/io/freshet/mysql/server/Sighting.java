@@ -56,11 +56,6 @@ public record Sighting(
         return settings.own(set, uuid);
     }
 
-    /** Whether it gets another server's commits, or is trying to. */
-    public boolean isFed() {
-        return channels.running() || !settings.group().isEmpty();
-    }
-
     /** Whether it is this server, with no break in between. */
     public boolean continues(Sighting earlier) {
         return server.equals(earlier.server) && watch == earlier.watch;

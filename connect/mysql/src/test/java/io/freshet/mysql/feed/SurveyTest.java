@@ -86,7 +86,7 @@ class SurveyTest {
     }
 
     private static Sighting writable(String uuid, String executed, boolean replicates) {
-        Channels channels = new Channels(replicates, Channels.Filters.NONE, Gtids.NONE);
+        Channels channels = new Channels(replicates, false, Gtids.NONE);
         return new Sighting(
                 new ServerUrl(uuid, 3306, "shop", "freshet", "", Map.of()),
                 uuid,

@@ -50,10 +50,9 @@ class MysqlOperationsTest {
     }
 
     @Test
-    void aSetOfGtidsIsAFrontierAndALaggingReplicaIsWaitedFor() {
-        shop.awaitStatus("decoding_server", ":" + replica.port());
+    void aSetOfGtidsIsAFrontierAndALaggingStreamIsWaitedFor() {
         List<String> before = shop.read("TABLE ops_v");
-        replica.rows("STOP REPLICA SQL_THREAD");
+        Runnable resume = shop.withholdLog();
         shop.write("SET gtid_next = 'AUTOMATIC:late'", "UPDATE t SET n = n + 1");
         shop.write("CREATE TABLE later (id int PRIMARY KEY)");
         for (String query : List.of("TABLE ops_v", "TABLE ops.later")) {
@@ -67,7 +66,7 @@ class MysqlOperationsTest {
                         .lines()
                         .anyMatch(line -> line.matches("freshet_mysql_lag_transactions.*\"ops\".* 2\\.0")));
 
-        replica.rows("START REPLICA");
+        resume.run();
         String n = shop.write("SELECT n FROM t").getFirst();
         String frontier = "own:0,ops:" + primary.executed();
         assertThat(get("/views/ops_v?freshet.min_frontier=" + URLEncoder.encode(frontier, UTF_8)))
@@ -79,11 +78,21 @@ class MysqlOperationsTest {
     }
 
     @Test
+    void anUpdateComesThoughItLeavesAReplicasRowAsItWas() {
+        shop.write("CREATE TABLE drifted (id int PRIMARY KEY, n int); INSERT INTO drifted VALUES (1, 0), (2, 0)");
+        replica.catchUpWith(primary);
+        replica.rows("SET sql_log_bin = 0; UPDATE shop.drifted SET n = 100 + id WHERE id = 1");
+        shop.assertSame("SELECT id, n FROM $.drifted");
+        shop.write("UPDATE drifted SET n = 100 + id");
+        shop.assertSame("SELECT id, n FROM $.drifted");
+        assertThat(shop.status("decoding_server")).endsWith(":" + primary.port());
+    }
+
+    @Test
     void aTransactionWhoseMomentFallsInACopyTakesAnotherOrConflicts() throws SQLException {
         shop.write("CREATE TABLE slow (id int PRIMARY KEY); INSERT INTO slow VALUES (1)");
         shop.read("CREATE MATERIALIZED VIEW ops_slow AS TABLE ops.slow");
         shop.read("TABLE ops_slow");
-        shop.awaitStatus("decoding_server", ":" + replica.port());
         CompletableFuture<List<String>> inBlock;
         CompletableFuture<List<String>> alone;
         try (MysqlClient locker = primary.connect()) {
@@ -125,7 +134,7 @@ class MysqlOperationsTest {
         TestCluster.await("the metrics", () -> get("/metrics").contains("freshet_mysql_streaming{"));
         assertThat(get("/metrics")).contains("freshet_mysql_stopped{").doesNotContain("freshet_mysql_slot_bytes");
         TestCluster.await(
-                "the console", () -> get("/console/state").contains("\"server\":\"127.0.0.1:" + replica.port()));
+                "the console", () -> get("/console/state").contains("\"server\":\"127.0.0.1:" + primary.port()));
         assertThat(get("/console/state")).doesNotContain("slot_bytes", "s3cret");
     }
 

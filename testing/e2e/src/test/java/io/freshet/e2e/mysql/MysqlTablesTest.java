@@ -105,15 +105,12 @@ class MysqlTablesTest {
                         gateway.user(),
                         gateway.password())) {
             shop.write("CREATE TABLE t (id int PRIMARY KEY, state enum('idle')); INSERT INTO t VALUES (1, 'idle')");
-            servers.second().catchUpWith(servers.first());
-            shop.follow(servers.second()).assertSame("SELECT id FROM $.t");
-            shop.awaitStatus("decoding_server", ":" + servers.second().port());
-            // The query is planned while the replica holds the DDL back.
-            servers.second().rows("STOP REPLICA SQL_THREAD");
+            shop.follow().assertSame("SELECT id FROM $.t");
+            // The query is planned while the DDL is held back.
+            Runnable resume = shop.withholdLog();
             shop.write("ALTER TABLE t MODIFY state enum('idle', 'moving')");
-            CompletableFuture<Void> resumed = CompletableFuture.runAsync(
-                    () -> servers.second().rows("START REPLICA"),
-                    CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
+            CompletableFuture<Void> resumed =
+                    CompletableFuture.runAsync(resume, CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
             assertThat(Shop.rows(session, "SELECT id FROM labelled.t WHERE state = 'idle'"))
                     .containsExactly("1");
             resumed.join();

@@ -75,6 +75,15 @@ final class Shop implements AutoCloseable {
                 Stream.concat(Stream.of("USE shop"), Stream.of(statements)).toArray(String[]::new));
     }
 
+    /** Keeps Freshet from the primary's log, until the result is run. Its other sessions stay. */
+    Runnable withholdLog() {
+        String account = "SET sql_log_bin = 0; ALTER USER freshet ACCOUNT ";
+        primary.rows(account + "LOCK");
+        primary.rows("SELECT id FROM performance_schema.processlist WHERE user = 'freshet' AND command LIKE 'Binlog%'")
+                .forEach(id -> primary.rows("KILL " + id));
+        return () -> primary.rows(account + "UNLOCK");
+    }
+
     /** Reads from Freshet, no earlier than every commit so far. {@code $} stands for the source's schema. */
     List<String> read(String query) {
         return run(awaiting(), query.replace("$.", name + "."));
