@@ -10,67 +10,10 @@ Cause (read): a replica doesn't log an update that leaves its row as it was, so 
   the primary, and Route reads the replica's log on top of that. The ledger begins at the snapshot, and has only GTIDs and times.
 """
 
-import os
-import subprocess
 import time
 
-from harness import PORT, SCRATCH, Cluster, _cleanups, attempt, until, verdict
-from mysqls import Session
-
-
-class Server:
-    """One of several. The first has Freshet's user, and the others replicate it."""
-
-    def __init__(self, number, *options, source=None, version=8):
-        self.port, self.dir = PORT + 1040 + number, SCRATCH / f"mysql-{number}"
-        self.url = f"mysql://freshet:secret@127.0.0.1:{self.port}/shop?sslmode=verify-ca&sslrootcert={self.dir}/ca.pem"
-        self.command = [
-            os.environ[f"FRESHET_MYSQLD_{version}"],
-            "--no-defaults",
-            "--user=root",
-            f"--datadir={self.dir}",
-        ]
-        subprocess.run([*self.command, "--initialize-insecure"], check=True, capture_output=True)
-        self.command += f"--bind-address=127.0.0.1 --port={self.port} --server-id={self.port} --socket=".split()
-        self.command += ["--mysqlx=OFF", "--gtid-mode=ON", "--enforce-gtid-consistency=ON", *options]
-        self.start()
-        if source:
-            self.rows(
-                "SET PERSIST read_only = ON",
-                f"CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = {source.port}, SOURCE_USER = 'root',"
-                " SOURCE_AUTO_POSITION = 1",
-                "START REPLICA",
-            )
-        else:
-            self.rows(
-                "CREATE DATABASE shop",
-                "CREATE USER freshet IDENTIFIED BY 'secret'",
-                "GRANT REPLICATION SLAVE, REPLICATION CLIENT ON *.* TO freshet",
-                "GRANT SELECT ON shop.* TO freshet",
-            )
-
-    def start(self):
-        self.process = subprocess.Popen(self.command, stderr=subprocess.DEVNULL)
-        _cleanups.append(self.process.kill)
-        assert until(lambda: self.try_rows("SELECT 1"), 120), "MySQL did not start"
-
-    def kill(self):
-        self.process.kill()
-        self.process.wait()
-
-    def rows(self, *statements):
-        return Session(self.port).rows(*statements)
-
-    def try_rows(self, *statements):
-        try:
-            return self.rows(*statements)
-        except OSError:
-            return None
-
-    def catch_up(self, other):
-        ((executed,),) = other.rows("SELECT @@global.gtid_executed")
-        assert self.rows(f"SELECT WAIT_FOR_EXECUTED_GTID_SET('{executed}', 60)") == [("0",)], "it did not catch up"
-
+from harness import Cluster, attempt, until, verdict
+from mysqls import Server
 
 primary = Server(0)
 replica = Server(1, source=primary)

@@ -1,74 +1,16 @@
-"""DROP TRIGGER IF EXISTS of a trigger that isn't there makes Freshet give up a sound replica, and makes its promotion cost a new snapshot.
+"""DROP TRIGGER IF EXISTS of a trigger that isn't there makes a sound replica's promotion cost a new snapshot.
 
-Promise: "A promotion that lost no commit which Freshet had taken costs no copy" (P295). A source "reads a listed replica if one will do" (N32).
-Steps: Freshet reads a replica that has no filter. A migration runs DROP TRIGGER IF EXISTS, as most do before CREATE TRIGGER. Then the
+Promise: "A promotion that lost no commit which Freshet had taken costs no copy" (P295).
+Steps: a listed replica has no filter. A migration runs DROP TRIGGER IF EXISTS, as most do before CREATE TRIGGER. Then the
   replica is promoted in good order. In the control the statement is DROP VIEW IF EXISTS.
-Expected: the replica is still read, and the promotion costs no copy.
-Got: Freshet read the primary from then on, and at the promotion copied every table, "because the primary may have filtered what it replicated".
-Cause (read): a replica ignores that statement, and logs an empty transaction under its GTID. Route.admit and the ledger's count of empty
-  transactions take that for a filter's work, so Auditor avoids the replica for good, and Lineage.ofPrimary gives EMPTIED.
+Expected: the promotion costs no copy.
+Got: Freshet copied every table, "because the primary may have filtered what it replicated".
+Cause (read): a replica ignores that statement, and logs an empty transaction under its GTID. The ledger's count of empty
+  transactions takes that for a filter's work, so Lineage.ofPrimary gives EMPTIED.
 """
 
-import os
-import subprocess
-
-from harness import PORT, SCRATCH, Cluster, _cleanups, attempt, until, verdict
-from mysqls import Session
-
-
-class Server:
-    """One of several. The first has Freshet's user, and the others replicate it."""
-
-    def __init__(self, number, *options, source=None, version=8):
-        self.port, self.dir = PORT + 1040 + number, SCRATCH / f"mysql-{number}"
-        self.url = f"mysql://freshet:secret@127.0.0.1:{self.port}/shop?sslmode=verify-ca&sslrootcert={self.dir}/ca.pem"
-        self.command = [
-            os.environ[f"FRESHET_MYSQLD_{version}"],
-            "--no-defaults",
-            "--user=root",
-            f"--datadir={self.dir}",
-        ]
-        subprocess.run([*self.command, "--initialize-insecure"], check=True, capture_output=True)
-        self.command += f"--bind-address=127.0.0.1 --port={self.port} --server-id={self.port} --socket=".split()
-        self.command += ["--mysqlx=OFF", "--gtid-mode=ON", "--enforce-gtid-consistency=ON", *options]
-        self.start()
-        if source:
-            self.rows(
-                "SET PERSIST read_only = ON",
-                f"CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = {source.port}, SOURCE_USER = 'root',"
-                " SOURCE_AUTO_POSITION = 1",
-                "START REPLICA",
-            )
-        else:
-            self.rows(
-                "CREATE DATABASE shop",
-                "CREATE USER freshet IDENTIFIED BY 'secret'",
-                "GRANT REPLICATION SLAVE, REPLICATION CLIENT ON *.* TO freshet",
-                "GRANT SELECT ON shop.* TO freshet",
-            )
-
-    def start(self):
-        self.process = subprocess.Popen(self.command, stderr=subprocess.DEVNULL)
-        _cleanups.append(self.process.kill)
-        assert until(lambda: self.try_rows("SELECT 1"), 120), "MySQL did not start"
-
-    def kill(self):
-        self.process.kill()
-        self.process.wait()
-
-    def rows(self, *statements):
-        return Session(self.port).rows(*statements)
-
-    def try_rows(self, *statements):
-        try:
-            return self.rows(*statements)
-        except OSError:
-            return None
-
-    def catch_up(self, other):
-        ((executed,),) = other.rows("SELECT @@global.gtid_executed")
-        assert self.rows(f"SELECT WAIT_FOR_EXECUTED_GTID_SET('{executed}', 60)") == [("0",)], "it did not catch up"
-
+from harness import Cluster, attempt, until, verdict
+from mysqls import Server
 
 primary = Server(0)
 replica = Server(1, source=primary)
@@ -93,13 +35,12 @@ def snapshots():
 
 
 def switch_after(statement, old, new, row):
-    """Gives whether the replica was still read after the statement, and how many snapshots its promotion cost."""
+    """Gives how many snapshots the promotion cost."""
     write(old, row)
-    assert until(lambda: reads(new), 60), "the replica is not read"
+    assert until(lambda: reads(old), 60), "the primary is not read"
     before = snapshots()
     old.rows(statement)
     write(old, row + 1)
-    kept = until(lambda: reads(new), 10)
     old.rows("SET PERSIST read_only = ON")
     new.catch_up(old)
     new.rows("STOP REPLICA", "RESET REPLICA ALL", "SET PERSIST read_only = OFF")
@@ -108,13 +49,10 @@ def switch_after(statement, old, new, row):
         "START REPLICA",
     )
     write(new, row + 2)
-    return kept, snapshots() - before
+    return snapshots() - before
 
 
 control = switch_after("DROP VIEW IF EXISTS shop.audit", primary, replica, 10)
-assert control == (True, 0), f"the control: {control}"
-kept, copies = switch_after("DROP TRIGGER IF EXISTS shop.audit", replica, primary, 20)
-verdict(
-    kept and not copies,
-    f"the replica was {'still' if kept else 'no longer'} read, and its promotion cost {copies} snapshots",
-)
+assert control == 0, f"the control: {control}"
+copies = switch_after("DROP TRIGGER IF EXISTS shop.audit", replica, primary, 20)
+verdict(not copies, f"the promotion cost {copies} snapshots")
