@@ -42,18 +42,38 @@ None of these was timed: the machine was shared.
 - That a read-only server with all that was taken is a replica. After a switchover that is the old primary, and views waited for it for good. One that neither receives nor keeps up is now left.
 - That a restored catalog can be told from a new source's by its revision. Both have none.
 
+## Only the primary's log
+
+The decision to read a replica's log did not last. A replica doesn't log an update that leaves its own row as it was, so one that has drifted logs part of a statement
+(`testing/bugs/lost/mysql-replica-that-once-skipped-logs-half-a-statement.py`). Release 0.5.0 copied that replica's wrong rows from the start instead.
+
+| Option | Outcome |
+| --- | --- |
+| Search the replica's log for skips | It misses those that are purged, and writes under `sql_log_bin = 0`. |
+| Compare the sizes of the two logs | They differ anyway: a replica adds a commit time, and splits row events in its own way. |
+| Read both logs, and compare their rows | The primary is then read whole, so the replica's log adds nothing. |
+| Read the primary alone, as fast as it goes | It takes commits that no replica has, so an unplanned failover would stop the source more often than before. |
+| **Read the primary, just behind what a replica has received** | Chosen. The choice of a server, the probation, the suspicion and the checks of each transaction are gone. |
+
+The primary now has one more reader of its log, as for another replica. Views no longer wait for a replica to apply its log, but stand still once for a second when the last replica stops receiving.
+A failover to a replica that was more than a second behind in receiving stops the source, where it used to go on. That wait decides only when a loss is likely, and never whether one is noticed.
+
+## Rows that no log vouches for
+
+In two cases a server's log is a sound one's, and its rows are not.
+
+**A promoted replica that had drifted.** Each listed server's log from before the snapshot is now searched once for a skip: an empty transaction under another server's GTID, whose two commit times are equal.
+Its promotion then costs a snapshot. That reads all the log that the replica keeps, beside the stream. A server that is promoted unsearched is searched first, unless that is over a million transactions.
+
+**A crash after syncs were switched off unseen.** A server comes back with the setting of its files. We met that by a mistake in our test: under `--no-defaults` a server ignores what `SET PERSIST` wrote, which also explains
+[the replica that lost its `read_only`](mysql-source.md#a-replica-that-takes-writes). The setting is read with each batch. If the log has commits more than 2 s after the last that was taken, and then a crash, the tables that they wrote are copied.
+Copying them after every crash would cost a busy source a copy of its biggest tables each time.
+
 ## What is left
 
-A promoted replica whose rows differed before the last snapshot, or that filtered only part of a transaction, leaves the old primary's rows in Freshet. Its log is as a sound replica's would be, so only a copy can tell.
-`testing/bugs/wrong/promoted-mysql-replica-that-had-drifted-goes-unnoticed.py` shows it.
-
-The same replica can lose a row without any promotion, if it is the one whose log is read: it doesn't log an update that leaves its row as it was. Release 0.5.0 copied that replica's wrong rows from the start instead.
-`testing/bugs/lost/mysql-replica-that-once-skipped-logs-half-a-statement.py` shows it. The missing row leaves no trace there, so the only sound fix that we see is to read the primary's log always, and list replicas only for failover.
-Searching a replica's old log for skips would miss those that are purged. Neither has been built.
-
-A primary whose syncs are switched off with `SET GLOBAL` while Freshet isn't looking, and which then crashes, comes back looking like one that always synced. We met it by a mistake in our test: under `--no-defaults` a server
-ignores what `SET PERSIST` wrote, which also explains [the replica that lost its `read_only`](mysql-source.md#a-replica-that-takes-writes). The setting is now read with each sighting.
-`testing/bugs/wrong/mysql-that-stops-syncing-unseen-and-crashes-keeps-lost-rows.py` shows what remains.
+- A replica that drifted by a write under `sql_log_bin = 0`, by a filter before the snapshot, or by a skip that it has purged, and is then promoted. Its log and settings are those of a sound replica, so only its rows tell the two apart.
+  Reading them all is a copy, which a promotion is promised not to cost. `testing/bugs/wrong/promoted-mysql-replica-whose-skip-was-purged-goes-unnoticed.py` shows it.
+- Syncs that are switched off within the last moments before a crash, after the last batch and within 2 s of its last commit. We have no script that hits that window.
 
 ## The seeded test
 

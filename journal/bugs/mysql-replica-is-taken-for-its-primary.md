@@ -6,7 +6,7 @@
 
 **Cause.** A replica was trusted unless its settings, read once a second, showed a known objection.
 
-**Fix.** Copies come from the primary. A replica's log is read only for what it received while it was watched, with its filters read after each batch, and an empty transaction is read from the primary. See [the design](../mysql-proof.md).
+**Fix.** Copies and the log come from the primary. See [the design](../mysql-proof.md).
 
 **Tests.** `MysqlMishapsTest`, with `FILTER` and `FOLDER_RESTORED`.
 

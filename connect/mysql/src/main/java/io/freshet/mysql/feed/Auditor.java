@@ -1,7 +1,11 @@
 package io.freshet.mysql.feed;
 
+import io.freshet.connect.api.Stall;
+import io.freshet.core.ClusterVersion;
 import io.freshet.mysql.log.Ledger;
 import io.freshet.mysql.log.Outbox;
+import io.freshet.mysql.log.Place;
+import io.freshet.mysql.server.Gtids;
 import io.freshet.mysql.server.Sessions;
 import io.freshet.mysql.server.Sighting;
 import java.io.IOException;
@@ -52,6 +56,37 @@ final class Auditor {
                         && !failed.contains(seen.uuid())
                         && seen.executed().covers(debt.gtids())) {
                     audit(seen, debt);
+                }
+            }
+        }
+    }
+
+    /**
+     * Searches each server's log from before the snapshot, once. Returns only by an exception.
+     *
+     * @param start where the stream began
+     */
+    void searchForSkips(Place start, Sighting primary) throws InterruptedException, Stall {
+        Set<String> searched = new HashSet<>(start.ledger().skippers().keySet());
+        for (Duration rest = FIRST_REST; ; rest = REST) {
+            Thread.sleep(rest);
+            for (Sighting seen : lookouts.lately().answering()) {
+                Lineage lineage = new Lineage(seen, sessions);
+                Gtids early = lineage.beforeSnapshot(start);
+                if (ClusterVersion.spoken() < 8
+                        || searched.contains(seen.uuid())
+                        || !seen.executed().covers(early)) {
+                    continue;
+                }
+                try {
+                    boolean hasSkipped = lineage.log().skipsAnyOf(early);
+                    if (hasSkipped && seen.uuid().equals(primary.uuid())) {
+                        throw new Stall(Stall.Kind.INVALID, Lineage.SKIPPED);
+                    }
+                    outbox.noteSearch(seen.uuid(), hasSkipped);
+                    searched.add(seen.uuid());
+                } catch (IOException e) {
+                    // It is tried again.
                 }
             }
         }

@@ -10,19 +10,31 @@ import io.freshet.mysql.server.Session;
 import io.freshet.mysql.server.Sessions;
 import io.freshet.mysql.server.Sighting;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Whether a server's history is the one that has been taken. It would stream on without a word, whatever it lacks. */
 record Lineage(Sighting server, PastLog log) {
-    /** A new snapshot does not wait for more transactions than this to be searched for DDL. */
+    /** Nothing waits for more transactions than this to be searched. */
     private static final long MOST_SEARCHED = 1_000_000;
+
+    /** The setting is read with each batch, so a stream that had come so close to a crash has seen it then. */
+    private static final Duration JUST_BEFORE = Duration.ofSeconds(2);
+
+    static final String SKIPPED = "the primary has skipped a transaction that the last snapshot has";
 
     private static final String PURGED = "the servers have purged log that it needs";
 
     sealed interface Verdict {
-        /** The stream may go on, and the ledger has what was found. */
-        record Proved(Place place) implements Verdict {}
+        /**
+         * The stream may go on, and the ledger has what was found.
+         *
+         * @param unseen a crash that may have taken rows of these tables, which need new copies
+         */
+        record Proved(Place place, PastLog.@Nullable Crash unseen) implements Verdict {}
 
         /** Nothing shows that commits were lost, or that none were. That takes a new snapshot. */
         record Unknown(String reason) implements Verdict {}
@@ -90,27 +102,51 @@ record Lineage(Sighting server, PastLog log) {
             case OTHERS -> replaced;
             case PURGED -> new Verdict.Unknown("the primary's log no longer shows that it skipped no commit");
             case EMPTIED -> new Verdict.Unknown("the primary may have filtered what it replicated");
-            case SAME -> {
-                Place.Run run = run();
-                if (!place.taken().covers(server.purged())) {
-                    yield new Verdict.Unknown(PURGED);
-                }
-                yield mayHaveLostRows(place, run)
-                        ? new Verdict.Unknown("the primary has crashed, and may have lost rows that its log has")
-                        : new Verdict.Proved(new Place(place.taken(), last, ledger.settled(server.uuid(), debt), run));
-            }
+            case SAME ->
+                place.taken().covers(server.purged())
+                        ? ofRows(place, ledger.settled(server.uuid(), debt))
+                        : new Verdict.Unknown(PURGED);
         };
     }
 
-    /** Unless InnoDB syncs at each commit, a crash can take rows and leave their transactions executed. */
-    private boolean mayHaveLostRows(Place place, Place.Run now) throws IOException {
+    /** For a primary whose log has all that was taken. Its rows may yet be others. */
+    private Verdict ofRows(Place place, Ledger settled) throws IOException {
         Place.Run then = place.run();
+        Place.Run now = run();
+        Ledger ledger = then == null ? settled.searched(server.uuid(), false) : settled;
+        Gtids early = beforeSnapshot(place);
+        if (!ledger.skippers().containsKey(server.uuid()) && early.size() <= MOST_SEARCHED) {
+            ledger = ledger.searched(server.uuid(), log.skipsAnyOf(early));
+        }
+        if (ledger.skippers().getOrDefault(server.uuid(), false)) {
+            return new Verdict.Unknown(SKIPPED);
+        }
         Place.Stamp last = place.last();
-        return then != null
-                && then.uuid().equals(now.uuid())
-                && then.startedAt() != now.startedAt()
-                && !(then.isDurable() && now.isDurable())
-                && (last == null || !log.hasNoCrashSince(last.gtid(), place.taken()));
+        Verdict sound = new Verdict.Proved(new Place(place.taken(), last, ledger, now), null);
+        if (then == null || !then.uuid().equals(now.uuid()) || then.startedAt() == now.startedAt()) {
+            return sound;
+        }
+        // Unless InnoDB syncs at each commit, a crash can take rows and leave their transactions executed.
+        PastLog.Crash crash = last == null
+                ? null
+                : log.crashSince(last.gtid(), place.taken(), server.server().database())
+                        .orElse(null);
+        if (!(then.isDurable() && now.isDurable()) && (last == null || crash != null)) {
+            return new Verdict.Unknown("the primary has crashed, and may have lost rows that its log has");
+        }
+        if (last == null
+                || crash == null
+                || Math.abs(crash.lastMicros() - last.micros()) < TimeUnit.MICROSECONDS.convert(JUST_BEFORE)) {
+            return sound;
+        }
+        // The cursor keeps the run that crashed, since it is logged before the new copies are.
+        return new Verdict.Proved(new Place(place.taken(), last, ledger, then), crash);
+    }
+
+    /** The other servers' transactions that a place's snapshot has, and that this one has not purged. */
+    Gtids beforeSnapshot(Place place) {
+        Gtids early = place.taken().minus(place.ledger().all().gtids()).minus(server.purged());
+        return early.minus(server.own(early));
     }
 
     /** The server must have executed them. */

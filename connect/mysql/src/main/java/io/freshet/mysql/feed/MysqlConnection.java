@@ -18,6 +18,7 @@ import io.freshet.mysql.feed.Lineage.Verdict;
 import io.freshet.mysql.log.Binlog;
 import io.freshet.mysql.log.Decoder;
 import io.freshet.mysql.log.Outbox;
+import io.freshet.mysql.log.PastLog;
 import io.freshet.mysql.log.Place;
 import io.freshet.mysql.server.Charsets;
 import io.freshet.mysql.server.Gtids;
@@ -31,6 +32,7 @@ import io.freshet.mysql.table.Tables;
 import io.freshet.plan.TableDef;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
@@ -40,7 +42,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -207,10 +208,10 @@ final class MysqlConnection implements Connection {
                 route = new Route(primary, sessions, link.trust());
                 tell(new Observation.Lost(reason));
             }
-            case Verdict.Proved(Place start) -> {
+            case Verdict.Proved(Place start, PastLog.Crash unseen) -> {
                 route = new Route(primary, sessions, link.trust());
                 Tables tables = Tables.of(Check.notNull(origin, "the origin"));
-                begin(log.head(), start, tables, firstDoubt(tables, start));
+                begin(log.head(), start, tables, firstDoubt(tables, start, unseen));
                 tell(new Observation.Opened(null));
             }
         }
@@ -243,15 +244,20 @@ final class MysqlConnection implements Connection {
         return tables.all().stream().filter(table -> !place.taken().covers(Gtids.parse(table.since())));
     }
 
-    private Decoder.Doubt firstDoubt(Tables tables, Place place) {
+    private Decoder.Doubt firstDoubt(Tables tables, Place place, PastLog.@Nullable Crash unseen) {
         Decoder.Doubt found = link.takeDoubt()
                 .orElse(new Decoder.Doubt(Set.of(), _ -> false, place.taken(), "its last copy had only just begun"));
+        Set<String> names = new HashSet<>(found.tables());
+        aheadOf(place, tables).forEach(table -> names.add(table.name()));
+        if (unseen == null) {
+            return new Decoder.Doubt(names, found.vacated(), found.by(), found.reason());
+        }
+        names.addAll(unseen.written());
         return new Decoder.Doubt(
-                Stream.concat(found.tables().stream(), aheadOf(place, tables).map(Followed::name))
-                        .collect(Collectors.toSet()),
+                names,
                 found.vacated(),
-                found.by(),
-                found.reason());
+                found.by().union(unseen.gtids()),
+                "the primary crashed while nobody saw whether it synced its commits");
     }
 
     /** The names that may have passed to other tables in what a new snapshot passes over. A table that no rule of access is about keeps its own. */
@@ -293,7 +299,9 @@ final class MysqlConnection implements Connection {
                 decoder.read(binlog, first);
             }
         });
-        submit(new Auditor(link.lookouts(), sessions, outbox)::run);
+        Auditor auditor = new Auditor(link.lookouts(), sessions, outbox);
+        submit(auditor::run);
+        submit(() -> auditor.searchForSkips(place, chosen().primary()));
     }
 
     /**

@@ -4,6 +4,8 @@ import io.freshet.core.Hashing;
 import io.freshet.core.codec.Since;
 import io.freshet.mysql.server.Gtids;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -11,10 +13,11 @@ import java.util.stream.Stream;
  * an operator skips a transaction by committing an empty one under it.
  *
  * @param witnesses the latest first
+ * @param skippers by UUID, whether a server's log has shown that it skipped a transaction from before that snapshot
  */
 @Since(8)
-public record Ledger(Tally all, List<Witness> witnesses) {
-    public static final Ledger EMPTY = new Ledger(Tally.NONE, List.of());
+public record Ledger(Tally all, List<Witness> witnesses, Map<String, Boolean> skippers) {
+    static final Ledger EMPTY = new Ledger(Tally.NONE, List.of(), Map.of());
 
     private static final int MOST_WITNESSES = 32;
 
@@ -65,6 +68,18 @@ public record Ledger(Tally all, List<Witness> witnesses) {
         }
     }
 
+    /** For rows that have just been copied from this server. */
+    public static Ledger from(String uuid) {
+        return new Ledger(Tally.NONE, List.of(), Map.of(uuid, false));
+    }
+
+    /** Once a server's log from before the snapshot has been searched. */
+    public Ledger searched(String uuid, boolean hasSkipped) {
+        Map<String, Boolean> more = new TreeMap<>(skippers);
+        more.put(uuid, hasSkipped);
+        return new Ledger(all, witnesses, more);
+    }
+
     /** Those that a server is not known to have. */
     public Tally debtOf(String uuid) {
         return all.minus(knownOf(uuid));
@@ -78,19 +93,21 @@ public record Ledger(Tally all, List<Witness> witnesses) {
                                 Stream.of(new Witness(uuid, knownOf(uuid).plus(debt))),
                                 witnesses.stream().filter(other -> !other.uuid.equals(uuid)))
                         .limit(MOST_WITNESSES)
-                        .toList());
+                        .toList(),
+                skippers);
     }
 
     /** Once a server's log has been written again. */
     public Ledger without(String uuid) {
         return new Ledger(
                 all,
-                witnesses.stream().filter(other -> !other.uuid.equals(uuid)).toList());
+                witnesses.stream().filter(other -> !other.uuid.equals(uuid)).toList(),
+                skippers);
     }
 
     /** With more transactions, which this server has. */
     Ledger after(Tally more, String uuid) {
-        return new Ledger(all.plus(more), witnesses).settled(uuid, more);
+        return new Ledger(all.plus(more), witnesses, skippers).settled(uuid, more);
     }
 
     private Tally knownOf(String uuid) {

@@ -89,6 +89,11 @@ public final class Outbox {
         ledger = ledger.settled(uuid, debt);
     }
 
+    public synchronized void noteSearch(String uuid, boolean hasSkipped) {
+        ledger = ledger.searched(uuid, hasSkipped);
+        moved |= !inPieces;
+    }
+
     /** Has a batch come as soon as the stream has these. */
     public synchronized void want(Gtids set) {
         wanted.add(set);

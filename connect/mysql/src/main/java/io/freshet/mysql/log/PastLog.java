@@ -5,15 +5,25 @@ import io.freshet.mysql.server.Gtid;
 import io.freshet.mysql.server.Gtids;
 import io.freshet.mysql.server.Session;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Asks a server's log about transactions that it has executed, and not purged. */
 public record PastLog(Session.Opener server) {
     private static final Duration SEARCH = Duration.ofMinutes(2);
+
+    /**
+     * What a server logged after a place, and before it last crashed.
+     *
+     * @param written the tables of one database that those transactions changed
+     * @param lastMicros when the last of them was committed
+     */
+    public record Crash(Gtids gtids, Set<String> written, long lastMicros) {}
 
     private interface Visitor {
         /** @param first the first of its events but for {@code BEGIN} */
@@ -34,7 +44,7 @@ public record PastLog(Session.Opener server) {
         }
         List<Place.Stamp> stamps = new ArrayList<>();
         read(latest.highest(), (header, _) -> stamps.add(header.stamp()));
-        return new Place(executed, stamps.isEmpty() ? null : stamps.getLast(), Ledger.EMPTY, run);
+        return new Place(executed, stamps.isEmpty() ? null : stamps.getLast(), Ledger.from(run.uuid()), run);
     }
 
     public Header headerOf(Gtid wanted) throws IOException {
@@ -45,26 +55,52 @@ public record PastLog(Session.Opener server) {
 
     public Ledger.Tally tallyOf(Gtids wanted) throws IOException {
         Ledger.Counter counter = new Ledger.Counter();
-        read(wanted, (header, first) -> counter.add(header.stamp(), first.says("COMMIT")));
+        read(wanted, (header, first) -> counter.add(header.stamp(), first.isVoid()));
         return counter.take(wanted);
     }
 
-    /** Whether each of its files, from that of a place's last transaction up to the present one, was closed in good order. */
-    public boolean hasNoCrashSince(Gtid last, Gtids taken) throws IOException {
+    /** Whether an operator has committed an empty transaction in the place of any of these. */
+    public boolean skipsAnyOf(Gtids wanted) throws IOException {
+        List<Gtid> skipped = new ArrayList<>();
+        read(wanted, (header, first) -> {
+            if (skipped.isEmpty() && header.isFirstHand() && first.says("COMMIT")) {
+                skipped.add(header.gtid());
+            }
+        });
+        return !skipped.isEmpty();
+    }
+
+    /** Nothing if each of its files, from that of a place's last transaction up to the present one, was closed in good order. */
+    public Optional<Crash> crashSince(Gtid last, Gtids taken, String database) throws IOException {
         try (Session session = server.open()) {
             String present = session.value("SHOW BINARY LOG STATUS");
             // After a transaction that it passes over, the server passes over the event that ends the file too.
             try (Binlog log = new Binlog(session, taken.minus(Gtids.of(last)))) {
+                Optional<Crash> crash = Optional.empty();
+                Gtids gtids = Gtids.NONE;
+                Set<String> written = new HashSet<>();
+                long micros = 0;
                 for (boolean isOpen = false; ; ) {
                     Event event = log.next();
                     boolean closes = event.type() == Event.STOP || event.type() == Event.ROTATE;
                     if (isOpen && event.type() == Event.ROTATE && event.isMadeUp()) {
-                        return false;
+                        crash = Optional.of(new Crash(gtids, Set.copyOf(written), micros));
                     }
                     if (event.leadsTo(present)) {
-                        return true;
+                        return crash;
                     }
                     isOpen = event.type() == Event.FORMAT || (isOpen && !closes);
+                    if (event.isHeader()) {
+                        Place.Stamp stamp = Header.of(event).stamp();
+                        gtids = gtids.union(Gtids.of(stamp.gtid()));
+                        micros = stamp.micros();
+                    } else if (event.type() == Event.TABLE_MAP) {
+                        ByteBuffer body = event.body();
+                        var _ = TableMap.numberIn(body);
+                        if (TableMap.nameIn(body).equals(database)) {
+                            written.add(TableMap.nameIn(body));
+                        }
+                    }
                 }
             }
         }

@@ -118,6 +118,66 @@ class MysqlTablesTest {
     }
 
     @Test
+    void aPromotedReplicaThatSkippedACommitBeforeTheSnapshotIsCopied() {
+        MysqlServer replica = servers.second();
+        try (Shop shop = new Shop("drifted", servers.first())) {
+            shop.write(SMALL.formatted("t"));
+            replica.catchUpWith(shop.primary);
+            replica.rows("STOP REPLICA");
+            String before = shop.primary.executed();
+            String delete = shop.write(
+                            "DELETE FROM t", "SELECT GTID_SUBTRACT(@@global.gtid_executed, '" + before + "')")
+                    .getFirst();
+            replica.rows("SET gtid_next = '" + delete + "'; BEGIN; COMMIT");
+            replica.rows("START REPLICA");
+            shop.write("INSERT INTO t VALUES (2, 'later')");
+            replica.catchUpWith(shop.primary);
+            shop.follow(replica).assertSame("SELECT id FROM $.t");
+            promote(shop);
+        }
+    }
+
+    @Test
+    void aTriggerThatWasNeverThereCostsAPromotionNoCopy() {
+        try (Shop shop = new Shop("triggerless", servers.first())) {
+            shop.write(SMALL.formatted("t"));
+            servers.second().catchUpWith(shop.primary);
+            shop.follow(servers.second()).assertSame("SELECT id FROM $.t");
+            shop.write("/* a migration */ drop trigger if exists audit");
+            shop.assertSame("SELECT id FROM $.t");
+            servers.second().catchUpWith(shop.primary);
+            promote(shop);
+            assertThat(Shop.logged(".*Taking a snapshot of source triggerless .*"))
+                    .hasSize(1);
+        }
+    }
+
+    /** Whether the crash takes the row is up to InnoDB's timer, so here a write that is not logged stands in for that. */
+    @Test
+    void aTableIsCopiedIfItWasWrittenUnseenBeforeACrash() throws InterruptedException {
+        try (Shop shop = new Shop("crashed", servers.first())) {
+            shop.write(SMALL.formatted("t"), SMALL.formatted("idle"), "FLUSH TABLES");
+            shop.follow().assertSame("SELECT id FROM $.t");
+            Runnable resume = shop.withholdLog();
+            TimeUnit.MILLISECONDS.sleep(2100);
+            shop.write("INSERT INTO t VALUES (2, 'lost')", "SET sql_log_bin = 0; DELETE FROM t WHERE id = 2");
+            shop.primary.kill();
+            shop.primary.start();
+            resume.run();
+            shop.assertSame("SELECT id FROM $.t");
+            assertThat(Shop.logged(".*Copying table idle of source crashed .*")).isEmpty();
+        }
+    }
+
+    private static void promote(Shop shop) {
+        shop.primary.rows("SET GLOBAL read_only = ON");
+        servers.second().promote();
+        shop.primary = servers.second();
+        shop.write("INSERT INTO t VALUES (9, 'new')");
+        shop.assertSame("SELECT id FROM $.t");
+    }
+
+    @Test
     void ddlIsReadInItsClientsCharacterSet() {
         try (Shop shop = new Shop("spelt", servers.first())) {
             shop.write(SMALL.formatted("cafÃ©"), SMALL.formatted("café"));
