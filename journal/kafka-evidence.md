@@ -32,8 +32,23 @@ The age is the greater of what the wall clocks and the controller's ticks say. T
 
 ## A last record that is gone
 
-Stopping whenever the cleaner has taken the anchor would stop most upsert tables after any long outage. So the anchor also has the latest timestamp that was read, and the broker is asked for the first record after it.
-If that lies before the place, the log is another. The same question tells `RESYNC` where an append table goes on, with no record twice.
+Stopping whenever the cleaner has taken the anchor would stop most upsert tables after any long outage. At first the anchor had only the latest timestamp that was read, and the broker was asked for the first record after it.
+If that lay before the place, the log was another, and the same question told `RESYNC` where an append table goes on. That was wrong: producers choose timestamps, and one record that was dated ahead hid both.
+
+| Option | Outcome |
+| --- | --- |
+| Anchors at doubling distances | They only bracket the place where two logs part, so `RESYNC` would still skip records or take them twice. The cleaner can take them all. Not built. |
+| Producers' ids and sequence numbers | Brokers that are put back give out the same ids again. Not built. |
+| Read an upsert table again whenever its anchor is gone | Every long outage would fill its views again, and lose Debezium's long values and rows past retention. Not built. |
+| **The first record of each epoch, and the table's own rows** | Chosen. |
+
+A log only grows while one broker leads it, and a broker that starts gets a new epoch. So two logs part only where an epoch begins, and one record shows whether they share an epoch. The anchor keeps the first record's checksum
+for each of the last eight. The last epoch that is shared, and its end, give the exact offset.
+
+If the cleaner has taken both the anchor and that first record, it has been through all that was read. So each record that is left there was the last of its key, and the table must have just that row. Up to 256 kB of them are compared.
+Our first rule took any other row for proof of another log. But the cleaner goes by a key's bytes and the table by its value, so a later row proves nothing by itself.
+
+A timestamp can still show that a record is new, and no longer that it is old. It bounds the offset in one case: a broker that is put back with its memory, which keeps its epoch.
 
 ## Deposed leaders
 
@@ -58,11 +73,11 @@ On release 0.5.0, `TopicLossesTest` fails for 9 of its 21 topics: two append tab
 - Each reading has one `Metadata` request for each such broker, where it had one in all.
 - Each new connection or epoch fetches one batch of each partition again. Under a quota that takes as long as those bytes do.
 - Fetches have no session, so each names all its partitions.
-- The cursor has about 15 more bytes for each partition, and a Debezium row its offset.
+- The cursor has about 15 more bytes for each partition, 8 for each of its last eight epochs, and a Debezium row its offset.
 - `Wire`, `Leaders`, `Proof`, `Fetcher` and `Unpacker` use classes that Kafka doesn't promise to keep.
 
 ## What remains
 
 - A `delete.retention.ms` that is lowered and raised again within one outage. The broker then has the same log and settings as if it had only been compacted.
-- Brokers that are put back, if the anchor's offset has been cleaned too, and no new record before it is later than all that were read. One record that is dated ahead does that (`lost/one-record-dated-ahead-hides-brokers-that-were-put-back.py`).
-  It also makes `RESYNC` go on too late (`lost/resync-skips-records-after-one-that-is-dated-ahead.py`). Anchors at doubling distances would narrow both, and were not built. An upsert table could instead check the surviving records before its place against its own rows.
+- Brokers that are put back, once retention or the cleaner has removed every record that differs. The log is then the one that a sound broker would have. In a table whose rows expire, a record with no row and no later timestamp proves nothing either.
+- A copy from more than eight epochs back is noticed, but `RESYNC` goes on from the start of the oldest epoch that it can tell is new, and its note says "or earlier".

@@ -8,6 +8,7 @@ import io.freshet.runtime.Env;
 import io.freshet.source.SourceProbe;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -131,6 +132,9 @@ public interface Connector {
 
         /** Checks with the controller's quorum that the source is still so defined. It fails with a {@link Stall}. */
         CompletableFuture<Catalog> confirmSource();
+
+        /** What the committed tables say of these {@link StampedEdits}, which are not made. Edits of other kinds are passed over. */
+        CompletableFuture<Set<Likeness>> compare(byte[] edits);
 
         /** Calls back if the quorum confirms that this leadership still holds. */
         void whenLeadConfirmed(Runnable task);

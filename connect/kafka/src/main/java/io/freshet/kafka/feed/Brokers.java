@@ -172,15 +172,6 @@ public final class Brokers implements AutoCloseable {
         };
     }
 
-    /** The offset of a partition's first record with this timestamp or a later one, or the greatest number if there is none. */
-    long firstFrom(String topic, int number, long millis) throws Stall {
-        TopicPartition partition = new TopicPartition(topic, number);
-        OffsetSpec later = OffsetSpec.forTimestamp(millis);
-        long offset = await(admin.listOffsets(Map.of(partition, later)).partitionResult(partition))
-                .offset();
-        return offset < 0 ? Long.MAX_VALUE : offset;
-    }
-
     static Stall topicGone() {
         return Stall.waiting("a topic has gone");
     }

@@ -65,6 +65,7 @@ final class Fetcher implements AutoCloseable {
     private final Brokers brokers;
     private final Brokers.Topic topic;
     private final Place start;
+    private final Survivors survivors;
     private final long mostBytes;
     private final Runnable onChange;
     private final List<Partition> partitions = new ArrayList<>();
@@ -78,10 +79,11 @@ final class Fetcher implements AutoCloseable {
     private volatile @Nullable Stall failure;
 
     /** @param onChange runs on its thread, whenever it has more or has failed */
-    Fetcher(Brokers brokers, Brokers.Topic topic, Place start, long mostBytes, Runnable onChange) {
+    Fetcher(Brokers brokers, Brokers.Topic topic, Place start, Survivors survivors, long mostBytes, Runnable onChange) {
         this.brokers = brokers;
         this.topic = topic;
         this.start = start;
+        this.survivors = survivors;
         this.mostBytes = mostBytes;
         this.onChange = onChange;
         this.arrivals = new Arrivals(topic.name(), start, mostBytes);
@@ -120,7 +122,8 @@ final class Fetcher implements AutoCloseable {
     }
 
     private void run() {
-        try (Wire wire = new Wire(brokers)) {
+        try (Wire wire = new Wire(brokers);
+                survivors) {
             while (true) {
                 List<Leader> latest = leaders;
                 prove(wire, latest);
@@ -138,7 +141,7 @@ final class Fetcher implements AutoCloseable {
         }
     }
 
-    private void prove(Wire wire, List<Leader> latest) {
+    private void prove(Wire wire, List<Leader> latest) throws Stall {
         Map<Node, List<Proof.Claim>> claims = new HashMap<>();
         for (int number = 0; number < latest.size(); number++) {
             if (number == partitions.size()) {
@@ -159,10 +162,10 @@ final class Fetcher implements AutoCloseable {
                                 partition.name, partition.at, leader, verdict -> take(partition, verdict)));
             }
         }
-        claims.forEach((node, those) -> {
-            new Proof(wire, node).judge(those);
+        for (Map.Entry<Node, List<Proof.Claim>> each : claims.entrySet()) {
+            new Proof(wire, each.getKey(), survivors).judge(each.getValue());
             proveAtNanos = System.nanoTime() + RETRY_NANOS;
-        });
+        }
     }
 
     private void take(Partition partition, Proof.Verdict verdict) {
@@ -222,7 +225,7 @@ final class Fetcher implements AutoCloseable {
             }
             fetches.remove(fetch.call.node);
             fetch.partitions.forEach(partition -> partition.isAsked = false);
-            List<PartitionData> answers = Proof.partitionsIn(fetch.call.answer());
+            List<PartitionData> answers = Line.partitionsIn(fetch.call.answer());
             for (PartitionData answer : answers) {
                 receive(fetch, partitions.get(answer.partitionIndex()), answer);
             }

@@ -6,7 +6,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive offsets of one partition. Either the log has none of them, or each is one of these records, a marker or an aborted record.
+ * Consecutive offsets of one partition and epoch. Either the log has none of them, or each is one of these records, a marker or an aborted record.
  *
  * @param hole null unless it has none
  */
@@ -47,8 +47,7 @@ record Run(
             count--;
         }
         ConsumerRecord<byte[], byte[]> last = records.get(count - 1);
-        Anchor anchor =
-                Anchor.at(last, Check.notNull(after.anchor(), "the anchor").latestMillis());
+        Anchor anchor = Check.notNull(after.anchor(), "the anchor").movedTo(last);
         return new Run(
                 partition,
                 records.subList(0, count),

@@ -183,7 +183,8 @@ final class Streams implements AutoCloseable {
         Registry schemas = spec.needsRegistry() ? registryFor(table) : null;
         long bufferBytes = Math.clamp(
                 link.loop.mapMemoryBytes() / 4 / tables.readers().size(), LEAST_BUFFER_BYTES, MOST_BUFFER_BYTES);
-        Fetcher fetcher = new Fetcher(brokers, topic, place, bufferBytes, onChange);
+        Fetcher fetcher =
+                new Fetcher(brokers, topic, place, new Survivors(link, spec, errorsId, place), bufferBytes, onChange);
         streams.add(new TableStream(link, brokers, spec, errorsId, topic, place, fetcher, schemas));
         return tables;
     }

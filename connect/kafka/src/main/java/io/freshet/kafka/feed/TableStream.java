@@ -197,10 +197,7 @@ final class TableStream implements AutoCloseable {
         Map<Integer, Long> resumeAt = new TreeMap<>();
         for (Map.Entry<Integer, Proof.Lost> each : losses.entrySet()) {
             Proof.Lost lost = each.getValue();
-            Anchor anchor = lost.at().anchor();
-            long upto = lost.isExact() || anchor == null
-                    ? lost.upto()
-                    : Math.min(lost.upto(), brokers.firstFrom(topic.name(), each.getKey(), anchor.laterMillis()));
+            long upto = lost.upto();
             if (upto < place.of(each.getKey()).next()
                     || lost.at().next() == place.of(each.getKey()).next()) {
                 resumeAt.put(each.getKey(), upto);

@@ -43,7 +43,6 @@ final class Unpacker implements AutoCloseable {
             new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
     private final Set<Long> abortingProducers = new HashSet<>();
     private Mark at;
-    private long latestMillis;
     private @Nullable Batch batch;
 
     /** The batch that is being read. */
@@ -88,7 +87,6 @@ final class Unpacker implements AutoCloseable {
         this.logEnd = fetched.highWatermark();
         this.buffers = buffers;
         this.batches = FetchResponse.recordsOrFail(fetched).batches().iterator();
-        this.latestMillis = at.anchor() == null ? Long.MIN_VALUE : at.anchor().latestMillis();
         abortedAhead.addAll(Objects.requireNonNullElse(fetched.abortedTransactions(), List.of()));
     }
 
@@ -98,8 +96,9 @@ final class Unpacker implements AutoCloseable {
         List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
         long bytes = 0;
         long next = at.next();
-        int epoch = at.epoch();
         Record last = null;
+        Anchor anchor = at.anchor();
+        long latestMillis = Long.MIN_VALUE;
         while (bytes < RUN_BYTES && (batch != null || batches.hasNext())) {
             Batch open = batch == null ? new Batch(batches.next()) : batch;
             batch = open;
@@ -119,8 +118,13 @@ final class Unpacker implements AutoCloseable {
                 close();
                 continue;
             } else if (offset == next) {
+                if (anchor == null || anchor.epoch() != open.header.partitionLeaderEpoch()) {
+                    if (last != null) {
+                        break;
+                    }
+                    anchor = Anchor.beginning(anchor, record, open.header.partitionLeaderEpoch());
+                }
                 next++;
-                epoch = open.header.partitionLeaderEpoch();
                 last = record;
                 latestMillis = Math.max(latestMillis, record.timestamp());
                 if (open.isCommittedData) {
@@ -130,10 +134,10 @@ final class Unpacker implements AutoCloseable {
             }
             open.step();
         }
-        if (last == null) {
+        if (last == null || anchor == null) {
             return null;
         }
-        at = new Mark(next, epoch, Anchor.at(last, latestMillis));
+        at = new Mark(next, anchor.epoch(), anchor.movedTo(last, latestMillis));
         int bytesEach = Math.clamp(bytes / Math.max(1, records.size()), RECORD_BYTES, Integer.MAX_VALUE);
         return new Run(partition.partition(), records, bytesEach, at, null);
     }

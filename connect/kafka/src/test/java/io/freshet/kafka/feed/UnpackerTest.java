@@ -2,6 +2,7 @@ package io.freshet.kafka.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.core.Check;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,7 @@ class UnpackerTest {
     private final ByteBuffer log = ByteBuffer.allocate(1 << 20);
     private final List<AbortedTransaction> aborted = new ArrayList<>();
     private int valueBytes = 1;
+    private int epoch = 1;
 
     @Test
     void markersAndAbortedRecordsAreNoHoles() {
@@ -74,6 +76,19 @@ class UnpackerTest {
     }
 
     @Test
+    void anAnchorHasTheFirstRecordOfEachOfTheLatestEpochs() {
+        for (epoch = 0; epoch < 10; epoch++) {
+            batch(PLAIN, 2L * epoch, 2L * epoch + 1, 2L * epoch, 2L * epoch + 1);
+        }
+
+        assertThat(described(1)).hasSize(10).startsWith("[1] to 2", "[2, 3] to 4");
+        assertThat(Check.notNull(runs(1).getLast().after().anchor(), "the anchor")
+                        .reigns())
+                .extracting(Anchor.Reign::offset)
+                .containsExactly(4L, 6L, 8L, 10L, 12L, 14L, 16L, 18L);
+    }
+
+    @Test
     void unpacksACompressedBatchALittleAtATime() {
         valueBytes = 1 << 20;
         batch(PLAIN, 0, 19, LongStream.range(0, 20).toArray());
@@ -94,7 +109,7 @@ class UnpackerTest {
                 isPlain ? RecordBatch.NO_PRODUCER_EPOCH : 0,
                 isPlain ? RecordBatch.NO_SEQUENCE : 0,
                 !isPlain,
-                1);
+                epoch);
         for (long offset : offsets) {
             batch.appendWithOffset(offset, offset, null, new byte[valueBytes]);
         }

@@ -8,6 +8,7 @@ import io.freshet.catalog.Catalog;
 import io.freshet.catalog.SourceDef;
 import io.freshet.connect.api.Confidential;
 import io.freshet.connect.api.Connector;
+import io.freshet.connect.api.Likeness;
 import io.freshet.connect.api.Origin;
 import io.freshet.connect.api.ProbeReadings;
 import io.freshet.connect.api.ReusedPositions;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -274,6 +276,14 @@ public final class SourceFollower implements Feeder {
         @Override
         public CompletableFuture<Catalog> confirmSource() {
             return catalog.confirm();
+        }
+
+        @Override
+        public CompletableFuture<Set<Likeness>> compare(byte[] edits) {
+            CompletableFuture<Set<Likeness>> found = new CompletableFuture<>();
+            env.execute(() ->
+                    current.guarded(() -> found.complete(intake.compare(edits))).run());
+            return found;
         }
 
         @Override

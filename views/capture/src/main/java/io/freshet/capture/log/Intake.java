@@ -1,6 +1,7 @@
 package io.freshet.capture.log;
 
 import io.freshet.catalog.SourceDef;
+import io.freshet.connect.api.Likeness;
 import io.freshet.connect.api.SourceStatus;
 import io.freshet.connect.api.Standing;
 import io.freshet.consensus.ReplicatedGroup;
@@ -15,6 +16,7 @@ import io.freshet.runtime.net.Link;
 import io.freshet.source.ExpiryOrder;
 import io.freshet.source.SourceProbe;
 import io.freshet.source.expiry.Expirer;
+import io.freshet.source.log.Changes;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.state.DatabaseImage;
 import io.freshet.source.state.Overlay;
@@ -198,6 +200,11 @@ public final class Intake {
             place = table.view().scanPage(place, RowMapView.END, (key, _) -> keys.add(key.toBytes()));
         }
         return keys.subList(0, Math.min(most, keys.size()));
+    }
+
+    /** See {@link io.freshet.connect.api.Connector.Host#compare}. */
+    public Set<Likeness> compare(byte[] edits) {
+        return new Stamps().compare(Changes.of(edits), tables.database());
     }
 
     public List<PartCopy> copies() {

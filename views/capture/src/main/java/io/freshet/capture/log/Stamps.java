@@ -1,6 +1,7 @@
 package io.freshet.capture.log;
 
 import io.freshet.connect.api.Edits;
+import io.freshet.connect.api.Likeness;
 import io.freshet.connect.api.StampedEdits;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
@@ -11,8 +12,13 @@ import io.freshet.core.storage.Slice;
 import io.freshet.expr.Datum;
 import io.freshet.expr.value.ValueType;
 import io.freshet.plan.TableDef;
+import io.freshet.source.log.Changes;
+import io.freshet.source.state.Database;
+import io.freshet.source.state.Table;
 import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +82,41 @@ final class Stamps {
             rows.write(tombstones, key, tombstone, hasRow ? null : next);
         }
         return hasRow ? next.length() : 0;
+    }
+
+    Set<Likeness> compare(Changes edits, Database database) {
+        Set<Likeness> found = EnumSet.noneOf(Likeness.class);
+        while (edits.next()) {
+            Slice sentStamp = StampedEdits.stampIn(edits.oldRow());
+            Table rows = database.find(edits.tableId());
+            TableDef table = rows == null ? null : rows.definition();
+            if (sentStamp != null && rows != null && table != null) {
+                Table tombstones = database.find(StampedEdits.tombstonesOf(table.id()));
+                Slice stored = copyOf(rows.get(edits.key()));
+                Slice tombstone = tombstones == null ? null : tombstones.get(edits.key());
+                found.add(compare(table, sentStamp, edits.newRow(), stored, tombstone));
+            }
+        }
+        return found;
+    }
+
+    Likeness compare(
+            TableDef table, Slice sentStamp, @Nullable Slice sent, @Nullable Slice stored, @Nullable Slice tombstone) {
+        Slice lastStamp = stored == null ? tombstone : afterColumns(stored, table);
+        if (lastStamp == null) {
+            return sent == null ? Likeness.UNKNOWN : Likeness.MISSING;
+        } else if (wrap(last, lastStamp).word(LANE) != wrap(stamp, sentStamp).word(LANE)) {
+            return Likeness.UNKNOWN;
+        } else if (stamp.word(TIME) > last.word(TIME)) {
+            return Likeness.DIFFERENT;
+        } else if (stored == null) {
+            return sent == null ? Likeness.SAME : Likeness.MISSING;
+        }
+        Slice columns = new Slice(stored.data(), stored.offset(), stored.length() - lastStamp.length());
+        if (sent != null && Edits.complete(sent, stored, scratch).equals(columns)) {
+            return Likeness.SAME;
+        }
+        return stamp.word(TIME) < last.word(TIME) ? Likeness.MISSING : Likeness.DIFFERENT;
     }
 
     /** What is kept of a stored row's stamp once its key is gone. */
