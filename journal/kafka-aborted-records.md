@@ -30,4 +30,5 @@ A `read_committed` consumer now gets some records that change nothing. They have
 
 ## What remains
 
-If the sink is away until compaction has removed the aborted records, its successor [writes those partitions' keys again](bugs/compaction-hid-aborted-records-from-a-sink.md). It can't know of an aborted key that the view lacks.
+If the sink is away until compaction has removed the aborted records, its successor [writes those partitions' keys again](bugs/compaction-hid-aborted-records-from-a-sink.md). It can't know of an aborted key that the view lacks: the topic, the progress and the view are then the same whichever keys were aborted.
+The keys would have to be committed somewhere before they are sent. That is a second transaction before each that inserts a row, with all its new keys, and was not built.

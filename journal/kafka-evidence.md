@@ -78,6 +78,7 @@ On release 0.5.0, `TopicLossesTest` fails for 9 of its 21 topics: two append tab
 
 ## What remains
 
-- A `delete.retention.ms` that is lowered and raised again within one outage. The broker then has the same log and settings as if it had only been compacted.
+- A `delete.retention.ms` that is lowered and raised again within one outage. The broker then has the same log and settings as if it had only been compacted: an empty offset was a delete in one history, and a record that was replaced in the other.
+  Only the whole topic tells them apart, by a key of the table's that it no longer has. That would be a second reading after every outage with a cleaning, and proves nothing where retention removes keys too. It was not built.
 - Brokers that are put back, once retention or the cleaner has removed every record that differs. The log is then the one that a sound broker would have. In a table whose rows expire, a record with no row and no later timestamp proves nothing either.
 - A copy from more than eight epochs back is noticed, but `RESYNC` goes on from the start of the oldest epoch that it can tell is new, and its note says "or earlier".

@@ -3,7 +3,7 @@
 Promise: a view shows a real moment of its sources. The guide admits that it "may show part of a Kafka transaction".
 Steps: a transaction takes 100 from an account in partition 0, and gives it to one in partition 1. Another producer has a transaction open
     in partition 1. In the control it has none.
-Expected: a sum of 0, or no rows.
+Expected: a sum of 0, or no rows; or no answer, while the source says that part of a transaction is held back.
 Got: -100, for as long as the other transaction is open.
 Cause: a cut is each partition's last stable offset. See journal/kafka-transactions.md.
 """
@@ -38,5 +38,6 @@ producer, db = Producer(brokers), Cluster("--sources", "").connect(options="-c s
 db.execute(f"CREATE SOURCE k FROM KAFKA (brokers '{brokers.plain}')")
 assert balance("control", False) == [(0,)], "the control is wrong"
 got = balance("held", True)
-assert isinstance(got, list), got
-verdict(got == [(0,)], f"the sum is {got}")
+refused = "timeout" in str(got) and "part of a committed one" in str(attempt(db, "SELECT waiting_for FROM freshet.sources"))
+assert isinstance(got, list) or refused, got
+verdict(got == [(0,)] or refused, f"the sum is {got}")

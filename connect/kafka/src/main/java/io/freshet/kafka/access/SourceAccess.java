@@ -20,6 +20,8 @@ public final class SourceAccess {
     private static final String REGISTRY_USER = "registry_user";
     private static final String REGISTRY_PASSWORD = "registry_password";
     private static final String REGISTRY_ROOTS = "registry_sslrootcert";
+    private static final String TRANSACTIONS = "transactions";
+    private static final String PARTIAL = "partial";
     private static final List<String> OF_REGISTRY = List.of(REGISTRY, REGISTRY_USER, REGISTRY_ROOTS);
     private static final List<String> SECRETS = List.of(BrokerAccess.PASSWORD, REGISTRY_PASSWORD);
 
@@ -37,7 +39,12 @@ public final class SourceAccess {
 
     /** Checks a statement's options, and gives them as they are stored. */
     public static List<SourceOption> parse(GivenOptions given, ClusterConfig config) {
-        List<String> known = Stream.of(List.of(BrokerAccess.BROKERS), BrokerAccess.OPTIONS, OF_REGISTRY, SECRETS)
+        List<String> known = Stream.of(
+                        List.of(BrokerAccess.BROKERS),
+                        BrokerAccess.OPTIONS,
+                        OF_REGISTRY,
+                        SECRETS,
+                        List.of(TRANSACTIONS))
                 .flatMap(List::stream)
                 .toList();
         given.requireAmong(known.toArray(String[]::new));
@@ -53,6 +60,9 @@ public final class SourceAccess {
         BrokerAccess.require(
                 values.containsKey(REGISTRY_USER) || !values.containsKey(REGISTRY_PASSWORD),
                 "\"registry_password\" needs a \"registry_user\"");
+        BrokerAccess.require(
+                List.of("whole", PARTIAL).contains(values.getOrDefault(TRANSACTIONS, PARTIAL)),
+                "\"transactions\" must be whole or partial");
         values.putAll(access.options());
         values.put(BrokerAccess.BROKERS, access.brokers());
         return known.stream()
@@ -70,6 +80,10 @@ public final class SourceAccess {
     /** What all its clients of Kafka share. */
     public Map<String, Object> settings() {
         return brokers.settings("freshet-" + source.name(), secret(BrokerAccess.PASSWORD));
+    }
+
+    public boolean takesPartialTransactions() {
+        return source.text(TRANSACTIONS).filter(PARTIAL::equals).isPresent();
     }
 
     public boolean hasRegistry() {

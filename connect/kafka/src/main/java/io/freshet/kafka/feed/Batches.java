@@ -154,13 +154,14 @@ final class Batches {
 
     private void pass(Cut cut) {
         boolean isSpoiled = streams.all().stream().anyMatch(stream -> stream.isWhole() && stream.spoils(cut));
+        boolean isSplit = streams.wholeness.isSplitBy(cut, streams.topics());
         for (Probe probe : cut.probes()) {
-            if (isSpoiled) {
+            if (isSpoiled || isSplit) {
                 probe.giveUp();
             }
             probe.onReached(numbering.head());
             ticket = probe.ticket;
-            shownHead = numbering.head();
+            shownHead = isSplit ? shownHead : numbering.head();
         }
         streams.all().forEach(stream -> stream.onPassed(cut));
         passed = readings.pending().remove();

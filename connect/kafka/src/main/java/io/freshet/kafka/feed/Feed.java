@@ -163,7 +163,12 @@ final class Feed implements Connection {
     @Nullable
     String heldBack() {
         Readings reader = readings;
-        return reader == null || closed ? null : reader.heldBack();
+        Streams all = streams;
+        if (reader == null || all == null || closed) {
+            return null;
+        }
+        String split = all.wholeness.heldBack();
+        return split != null ? split : reader.heldBack();
     }
 
     private boolean hasNews() {

@@ -2,8 +2,10 @@ package io.freshet.kafka.feed;
 
 import io.freshet.connect.api.Cursor;
 import io.freshet.core.codec.Codec;
+import io.freshet.core.codec.Since;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The log's cursor.
@@ -11,8 +13,13 @@ import java.util.Map;
  * @param resyncs the source's count of these when its topics were last checked
  * @param tables by their ids
  * @param copies the id of each, by its relation
+ * @param mayHaveParts whether the tables may have part of a transaction
  */
-public record Places(long resyncs, Map<Long, Place> tables, Map<Long, Long> copies) {
+public record Places(
+        long resyncs,
+        Map<Long, Place> tables,
+        Map<Long, Long> copies,
+        @Since(8) @Nullable Boolean mayHaveParts) {
     private static final Codec<Places> CODEC = Codec.of(Places.class);
 
     public static Places of(Cursor cursor) {
@@ -20,7 +27,7 @@ public record Places(long resyncs, Map<Long, Place> tables, Map<Long, Long> copi
     }
 
     static Places none(long resyncs) {
-        return new Places(resyncs, Map.of(), Map.of());
+        return new Places(resyncs, Map.of(), Map.of(), null);
     }
 
     /** Whether a table has read all up to an offset. */

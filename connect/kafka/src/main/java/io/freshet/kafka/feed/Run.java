@@ -2,6 +2,7 @@ package io.freshet.kafka.feed;
 
 import io.freshet.core.Check;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -9,13 +10,15 @@ import org.jspecify.annotations.Nullable;
  * Consecutive offsets of one partition and epoch. Either the log has none of them, or each is one of these records, a marker or an aborted record.
  *
  * @param hole null unless it has none
+ * @param shares the batches of those records that were sent in transactions, and perhaps others
  */
 record Run(
         int partition,
         List<ConsumerRecord<byte[], byte[]>> records,
         int bytesEach,
         Mark after,
-        @Nullable Hole hole) {
+        @Nullable Hole hole,
+        List<Share> shares) {
     /**
      * Offsets that the cleaner has emptied.
      *
@@ -24,6 +27,17 @@ record Run(
      * @param logEnd whichever records have replaced the missing ones are before this offset
      */
     record Hole(long from, long fetchedFrom, long seenNanos, long logEnd) {}
+
+    Run(int partition, List<ConsumerRecord<byte[], byte[]>> records, int bytesEach, Mark after, @Nullable Hole hole) {
+        this(partition, records, bytesEach, after, hole, List.of());
+    }
+
+    Stream<Share> ownShares() {
+        return shares.stream()
+                .filter(share -> !records.isEmpty()
+                        && share.last() >= records.getFirst().offset()
+                        && share.first() <= records.getLast().offset());
+    }
 
     long bytes() {
         return (long) bytesEach * records.size();
@@ -53,7 +67,8 @@ record Run(
                 records.subList(0, count),
                 bytesEach,
                 new Mark(last.offset() + 1, last.leaderEpoch().orElse(-1), anchor),
-                null);
+                null,
+                shares);
     }
 
     /** What {@link #upTo} has left, or null. */
@@ -61,6 +76,12 @@ record Run(
     Run beyond(Run part) {
         return part.after.next() == after.next()
                 ? null
-                : new Run(partition, records.subList(part.records.size(), records.size()), bytesEach, after, null);
+                : new Run(
+                        partition,
+                        records.subList(part.records.size(), records.size()),
+                        bytesEach,
+                        after,
+                        null,
+                        shares);
     }
 }

@@ -4,6 +4,7 @@ import io.freshet.catalog.Catalog;
 import io.freshet.connect.api.Change;
 import io.freshet.connect.api.Origin;
 import io.freshet.connect.api.Stall;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.kafka.decode.RecordDecoder;
 import io.freshet.kafka.decode.Registry;
@@ -27,6 +28,8 @@ final class Streams implements AutoCloseable {
     private static final long LEAST_BUFFER_BYTES = 1 << 20;
     private static final long MOST_BUFFER_BYTES = 128 << 20;
 
+    final Wholeness wholeness;
+
     private final KafkaLink link;
     private final Brokers brokers;
     private final Runnable onChange;
@@ -43,6 +46,8 @@ final class Streams implements AutoCloseable {
         this.onChange = onChange;
         this.logged = new HashMap<>(logged.tables());
         this.resyncs = logged.resyncs();
+        this.wholeness = new Wholeness(
+                brokers, link.access.takesPartialTransactions(), Boolean.TRUE.equals(logged.mayHaveParts()));
     }
 
     /** Any thread may ask. */
@@ -62,7 +67,11 @@ final class Streams implements AutoCloseable {
     }
 
     Places places() {
-        Places places = new Places(resyncs, new TreeMap<>(), new TreeMap<>());
+        Places places = new Places(
+                resyncs,
+                new TreeMap<>(),
+                new TreeMap<>(),
+                ClusterVersion.spoken() >= 8 ? Boolean.valueOf(wholeness.mayHaveParts()) : null);
         for (TableStream stream : streams) {
             places.tables().put(stream.spec.table().id(), stream.place().storable());
             places.copies()
@@ -148,6 +157,7 @@ final class Streams implements AutoCloseable {
                 tables = open(table, tables, notes);
             }
         }
+        wholeness.onOtherTopics();
         resyncs = link.source.resyncs();
         catalogVersion = catalog.version();
         return Set.copyOf(tables.definitions()).equals(Set.copyOf(known.definitions()))
@@ -158,6 +168,7 @@ final class Streams implements AutoCloseable {
     @Override
     public void close() {
         streams.forEach(TableStream::close);
+        wholeness.close();
         if (registry != null) {
             registry.close();
         }
@@ -185,7 +196,7 @@ final class Streams implements AutoCloseable {
                 link.loop.mapMemoryBytes() / 4 / tables.readers().size(), LEAST_BUFFER_BYTES, MOST_BUFFER_BYTES);
         Fetcher fetcher =
                 new Fetcher(brokers, topic, place, new Survivors(link, spec, errorsId, place), bufferBytes, onChange);
-        streams.add(new TableStream(link, brokers, spec, errorsId, topic, place, fetcher, schemas));
+        streams.add(new TableStream(link, brokers, spec, errorsId, topic, place, fetcher, wholeness, schemas));
         return tables;
     }
 

@@ -32,6 +32,7 @@ final class TableStream implements AutoCloseable {
     private final Decoding decoding;
     private final Holes holes;
     private final Tallies tallies;
+    private final Wholeness wholeness;
     private volatile Place place;
 
     /** Null once the other tables wait for it. Until then, what it is to reach first, or {@link Cut#NONE} before the first reading. */
@@ -55,6 +56,7 @@ final class TableStream implements AutoCloseable {
             Brokers.Topic topic,
             Place place,
             Fetcher fetcher,
+            Wholeness wholeness,
             @Nullable Registry registry) {
         this.spec = spec;
         this.errorsId = errorsId;
@@ -62,6 +64,7 @@ final class TableStream implements AutoCloseable {
         this.fetcher = fetcher;
         this.arrivals = fetcher.arrivals;
         this.brokers = brokers;
+        this.wholeness = wholeness;
         this.decoding = new Decoding(spec, errorsId, link.loop.pool(), registry);
         this.holes = new Holes(spec, topic, () -> brokers.cleaningOf(topic.name()), link.host::tickMicros);
         this.tallies = link.tallies;
@@ -246,6 +249,7 @@ final class TableStream implements AutoCloseable {
             }
             offsets.set(run.partition(), offsets.get(run.partition()).after(run));
             serial += run.records().size();
+            wholeness.onTaken(topic.name(), run);
         }
         place = place.with(offsets).numberedUpTo(serial);
         progressAtNanos = System.nanoTime();

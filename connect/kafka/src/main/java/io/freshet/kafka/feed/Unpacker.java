@@ -94,6 +94,7 @@ final class Unpacker implements AutoCloseable {
     @Nullable
     Run next() {
         List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+        List<Share> shares = new ArrayList<>();
         long bytes = 0;
         long next = at.next();
         Record last = null;
@@ -128,6 +129,10 @@ final class Unpacker implements AutoCloseable {
                 last = record;
                 latestMillis = Math.max(latestMillis, record.timestamp());
                 if (open.isCommittedData) {
+                    if (open.header.isTransactional()
+                            && (shares.isEmpty() || shares.getLast().last() < offset)) {
+                        shares.add(Share.of(open.header));
+                    }
                     records.add(copyOf(record, open));
                     bytes += (long) RECORD_BYTES * (1 + record.headers().length) + record.sizeInBytes();
                 }
@@ -139,7 +144,7 @@ final class Unpacker implements AutoCloseable {
         }
         at = new Mark(next, anchor.epoch(), anchor.movedTo(last, latestMillis));
         int bytesEach = Math.clamp(bytes / Math.max(1, records.size()), RECORD_BYTES, Integer.MAX_VALUE);
-        return new Run(partition.partition(), records, bytesEach, at, null);
+        return new Run(partition.partition(), records, bytesEach, at, null, shares);
     }
 
     /** Frees what the open batch's decompression holds. */

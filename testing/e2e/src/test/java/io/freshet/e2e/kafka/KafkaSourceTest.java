@@ -11,10 +11,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -184,6 +187,71 @@ class KafkaSourceTest {
         }
         trial.assertRefused("42704", "no table of source", "SELECT freshet.wait_for('gps', 'other:0:1')");
         trial.assertRefused("22023", "topic:partition:offset", "SELECT freshet.wait_for('gps', '17')");
+    }
+
+    @Test
+    void onlyASourceThatAsksShowsPartOfATransaction() throws Exception {
+        trial.createTopic("moves", 2);
+        trial.createSource("strict", "");
+        trial.createSource("lax", ", transactions 'partial'");
+        trial.sql(
+                "CREATE TABLE strict.t (n int) WITH (topic = 'moves')",
+                "CREATE TABLE lax.t (n int) WITH (topic = 'moves')",
+                "CREATE MATERIALIZED VIEW moves AS TABLE strict.t");
+        try (KafkaProducer<byte[], byte[]> payer = trial.producer(Map.of("transactional.id", "mover"));
+                KafkaProducer<byte[], byte[]> other =
+                        trial.producer(Map.of("transactional.id", "other", "transaction.timeout.ms", 600_000))) {
+            payer.initTransactions();
+            other.initTransactions();
+            other.beginTransaction();
+            other.send(new ProducerRecord<>("moves", 1, null, bytes("{'n': 0}")))
+                    .get();
+            payer.beginTransaction();
+            payer.send(new ProducerRecord<>("moves", 0, null, bytes("{'n': 7}")));
+            payer.commitTransaction();
+            eventually(() -> assertThat(trial.sql("TABLE moves")).containsExactly("7"));
+
+            payer.beginTransaction();
+            payer.send(new ProducerRecord<>("moves", 0, null, bytes("{'n': -100}")));
+            payer.send(new ProducerRecord<>("moves", 1, null, bytes("{'n': 100}")));
+            payer.commitTransaction();
+            eventually(() -> assertThat(trial.sql("TABLE lax.t")).containsExactlyInAnyOrder("7", "-100"));
+            for (int connections = 0; connections < 2; connections++) {
+                trial.awaitState("strict", "streaming", "partition 1 of topic moves may hold back part");
+                trial.assertRefused("57014", "timeout", "SET statement_timeout = 500", "TABLE strict.t");
+                assertThat(trial.sql("TABLE moves")).containsExactly("7");
+                trial.sql("ALTER SOURCE strict RESYNC");
+            }
+
+            other.abortTransaction();
+            eventually(() -> assertThat(trial.sql("TABLE moves")).containsExactlyInAnyOrder("7", "-100", "100"));
+        }
+        trial.sql("DROP SOURCE strict CASCADE", "DROP SOURCE lax CASCADE");
+    }
+
+    /** Its next transaction is open at nearly every cut. */
+    @Test
+    void aBusyProducersTransactionsAppearWhole() throws Exception {
+        trial.createTopic("transfers", 4);
+        trial.createSource("busy", "");
+        trial.sql(
+                "CREATE TABLE busy.t (n int) WITH (topic = 'transfers')",
+                "CREATE MATERIALIZED VIEW transfers AS SELECT coalesce(sum(n), 0), count(*) FROM busy.t");
+        Set<String> seen = new HashSet<>();
+        try (KafkaProducer<byte[], byte[]> payer = trial.producer(Map.of("transactional.id", "transferrer"));
+                Connection session = KafkaTrial.connect(trial.cluster)) {
+            payer.initTransactions();
+            for (int round = 0; seen.size() < 30 && round < 20_000; round++) {
+                payer.beginTransaction();
+                payer.send(new ProducerRecord<>("transfers", round % 4, null, bytes("{'n': -1}")));
+                payer.send(new ProducerRecord<>("transfers", (round + 1) % 4, null, bytes("{'n': 1}")))
+                        .get();
+                seen.addAll(KafkaTrial.run(session, "TABLE transfers"));
+                payer.commitTransaction();
+            }
+        }
+        assertThat(seen).hasSize(30).allMatch(state -> state.startsWith("0|"));
+        trial.sql("DROP SOURCE busy CASCADE");
     }
 
     @Test
