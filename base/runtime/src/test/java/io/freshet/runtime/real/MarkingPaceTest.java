@@ -7,8 +7,13 @@ import org.junit.jupiter.api.Test;
 class MarkingPaceTest {
     private static final long SECOND = 1_000_000_000L;
 
-    private final MarkingPace pace = new MarkingPace(2000L << 20, 64 << 20, -60 * SECOND);
+    private MarkingPace pace = pace(0);
     private long afterMixed;
+
+    /** Room is given only within the plan. */
+    private static MarkingPace pace(long plannedMb) {
+        return new MarkingPace(2000L << 20, plannedMb << 20, 64 << 20, -60 * SECOND);
+    }
 
     private boolean young(long oldMb, long second) {
         return pace.begins(oldMb << 20, afterMixed, second * SECOND);
@@ -32,6 +37,23 @@ class MarkingPaceTest {
         assertThat(young(450, 2)).isFalse();
         assertThat(young(470, 3)).isTrue();
         assertThat(young(600, 4)).as("while it marks").isFalse();
+    }
+
+    @Test
+    void aHalfFullHeapThatDoesNotGrowRests() {
+        endCycle(1000);
+        assertThat(young(1000, 5)).isFalse();
+    }
+
+    @Test
+    void aHeapThatBeginsToGrowFastGetsRoomAtOnce() {
+        pace = pace(1500);
+        endCycle(500);
+        assertThat(mixed(498, 1)).isFalse();
+        assertThat(pace.freePercent()).isZero();
+
+        assertThat(mixed(570, 2)).as("amid the mixed collections").isTrue();
+        assertThat(pace.freePercent()).isBetween(20, 30);
     }
 
     @Test
