@@ -22,6 +22,9 @@ final class Rehashing implements Tape.Part {
     /** A minute or two under load. */
     private static final int PASSES_TO_HALVE_USES = 4096;
 
+    /** The bag's latest changes are hashed all at once. If they have over this share of a big structure's size, they go to a file first. */
+    private static final int MOST_DRAINED_SHARE = 4;
+
     private final HeapStore store;
     private final Spiller spiller;
     private final SpillingBag bag;
@@ -116,11 +119,12 @@ final class Rehashing implements Tape.Part {
     }
 
     private @Nullable Copy dueCopy() {
-        if (copy != null && copy.shape != bag.shape()) {
+        boolean hasManyChanges = spiller.isBig(MOST_DRAINED_SHARE * bag.changedBytes());
+        if (copy != null && (copy.shape != bag.shape() || hasManyChanges)) {
             dropCopy();
         }
         long entries = bag.files().entries();
-        if (copy == null && (uses * ROWS_A_USE <= entries || bag.isWritingChanges())) {
+        if (copy == null && (uses * ROWS_A_USE <= entries || bag.isWritingChanges() || hasManyChanges)) {
             return null;
         }
         long expectedBytes = FileSet.sum(bag.files().all(), CachedFile::bytes) + entries * PagedIndex.BYTES_A_ROW;

@@ -76,6 +76,24 @@ class PagedIndexTest {
     }
 
     @Test
+    void theRowsOfABigStepAreNotHashedInOnePass() {
+        StateStore store = filled(disk.overflow(8 << 20, 1 << 30));
+        store.expectBurst();
+        for (int key = FILLED_KEYS; key < 15 * FILLED_KEYS; key++) {
+            add(key, "v", 1);
+        }
+        long before = store.bytes();
+
+        for (int pass = 0; pass < 90; pass++) {
+            index.prefetch(new long[5000], 5000);
+            store.relieveBetweenPasses();
+            assertThat(store.bytes()).isLessThan(before + (2 << 20));
+        }
+        assertThat(disk.filesOpen()).isPositive();
+        model.forEach((key, rows) -> assertThat(rowsOf(key)).isEqualTo(rows));
+    }
+
+    @Test
     void oneThatIsJustTooBigLeavesNoRowsOnTheHeap() {
         StateStore store = StateStore.spillingTo(disk.overflow(700_000, 1 << 30));
         store.stepEnded();
