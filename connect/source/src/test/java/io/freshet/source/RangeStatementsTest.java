@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements that a range index serves, against a map. */
@@ -59,11 +60,26 @@ class RangeStatementsTest {
                         .map(row -> row.getKey() + "," + row.getValue())
                         .sorted()
                         .toList());
+        assertThat(bigMapsOf(source)).as("the table and its range index").isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"40000, 1", "2000, 2"})
+    void onlyRangesThatAScanFindsMuchMoreSlowlyStartAnIndex(int rows, int maps) {
+        SimulatedSource source = new SimulatedSource(
+                1, "CREATE TABLE s.t (id bigint PRIMARY KEY, at bigint)", "storage.memory_bytes", 1 << 30);
+        source.load("t", 0, 299_999, id -> new long[] {id, id});
+        for (int round = 0; round < 3; round++) {
+            assertThat(count(source.commit(source.writer.begin(), "UPDATE s.t SET at = at - 1 WHERE at < " + rows)))
+                    .isEqualTo(rows);
+            source.sim.runFor(Duration.ofSeconds(5));
+        }
+        assertThat(bigMapsOf(source)).isEqualTo(maps);
+    }
+
+    private static long bigMapsOf(SimulatedSource source) {
         List<Long> sizes = new ArrayList<>();
         source.voter(source.primary()).forEachMap(map -> sizes.add(map.size()));
-        assertThat(sizes)
-                .as("the table and its range index")
-                .filteredOn(size -> size > 1000)
-                .hasSize(2);
+        return sizes.stream().filter(size -> size > 1000).count();
     }
 }

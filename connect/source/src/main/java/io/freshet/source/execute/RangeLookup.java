@@ -32,6 +32,14 @@ final class RangeLookup {
     /** A lookup costs a few times as much as a row of a scan. */
     private static final double MOST_SHARE = 0.2;
 
+    /**
+     * Helpers scan some fifty rows while the loop changes one. So beyond both of these an index would save a statement little, though every
+     * commit would keep it up and no big transaction could be merged slowly.
+     */
+    private static final double MOST_SHARE_OF_MANY = 0.02;
+
+    private static final long MANY_ROWS = 20_000;
+
     private static final int SAMPLE_ROWS = 512;
 
     private final Ranks ranks;
@@ -103,7 +111,7 @@ final class RangeLookup {
             work.overlay().entries().forEach((key, _) -> keys.add(key.copy()));
             return new Candidates.ByKey(keys, work::peek, paddingBytes);
         }
-        return onlyTurn || work.overlay().entries().size() > 0 || !isNarrow(table, bounds)
+        return onlyTurn || work.overlay().entries().size() > 0 || shareOf(table, bounds) > MOST_SHARE
                 ? null
                 : new InImage(
                         index.tree().cursor(first, bounds.last, true),
@@ -116,9 +124,13 @@ final class RangeLookup {
         Table table = work.table();
         Bounds bounds =
                 table.rangeOn(ranks.column()) == null && table.rowCount() > Turn.ROWS ? boundsUnder(bindings) : null;
-        if (bounds != null && isNarrow(table, bounds)) {
+        if (bounds != null && isWorthAnIndex(shareOf(table, bounds), table.rowCount())) {
             work.context().advisor().noteRangeScan(table, ranks);
         }
+    }
+
+    private static boolean isWorthAnIndex(double share, long tableRows) {
+        return share <= (share * (double) tableRows > MANY_ROWS ? MOST_SHARE_OF_MANY : MOST_SHARE);
     }
 
     /** Null if a bound fails or is costly. A scan knows what to do about either. */
@@ -143,7 +155,7 @@ final class RangeLookup {
     }
 
     /** Rows lie in the order of their keys' hashes, so the first pages are a fair sample. */
-    private boolean isNarrow(Table table, Bounds bounds) {
+    private double shareOf(Table table, Bounds bounds) {
         int[] seenAndWithin = new int[2];
         TableView rows = table.view();
         for (long place = 0; place < RowMapView.END && seenAndWithin[0] < SAMPLE_ROWS; ) {
@@ -153,7 +165,7 @@ final class RangeLookup {
                         .ifPresent(rank -> seenAndWithin[1] += rank >= bounds.first && rank <= bounds.last ? 1 : 0);
             });
         }
-        return seenAndWithin[1] <= MOST_SHARE * seenAndWithin[0];
+        return (double) seenAndWithin[1] / Math.max(1, seenAndWithin[0]);
     }
 
     /** Many rows, by images of the index and of the table. */
