@@ -26,7 +26,9 @@ final class CopyInput {
     private static final int CHUNK_BYTES = 1 << 20;
     private static final int LIGHT_CHUNK_BYTES = 16 << 10;
     private static final int BYTES_PER_MESSAGE = 32;
-    private static final int MAX_UNANSWERED_LOADS = 4;
+
+    /** A transaction has one request under way, of up to four. As many more are parsed meanwhile. */
+    private static final int MAX_UNANSWERED_LOADS = 8;
 
     /** Defaults can make rows far bigger than their input. */
     private static final long MAX_UNANSWERED_BYTES = 8 << 20;
