@@ -234,6 +234,12 @@ class TakeoverTest {
         cluster.runSeconds(5);
 
         assertThat(refused("stale_token")).isPositive();
+        assertThat(cluster.metrics(cluster.leader(1).name())
+                        .find("freshet.store.lease.events")
+                        .tags("worker", "worker-1", "event", "fenced")
+                        .counters())
+                .singleElement()
+                .satisfies(own -> assertThat(own.count()).isBetween(1.0, refused("stale_token")));
         assertThat(holder.published().holdsAllLeases()).isTrue();
         assertThat(dispatcher.isCurrent()).isTrue();
     }

@@ -18,8 +18,8 @@ import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 
 /**
- * What the stores counted as a zombie woke. A handover has stale deltas too, so a refusal is the zombie's for certain
- * only if no lease was granted around it.
+ * What the stores counted of a zombie as it woke. A handover has stale deltas too, so a refused one was computed before
+ * the pause for certain only if the worker was granted no lease around it.
  */
 public record Fencing(long refusals, long leasesGranted) {
     /** How long before the zombie wakes to start watching: a handover's last deltas are refused within this time. */
@@ -28,12 +28,39 @@ public record Fencing(long refusals, long leasesGranted) {
     private static final Duration PATIENCE = Duration.ofSeconds(10);
     private static final Duration POLL = Duration.ofMillis(250);
 
+    private static final String EVENTS = "freshet_store_lease_events_total";
+
+    /** The lines of /metrics that begin with a name and have all of some labels. */
+    record Series(String metric, List<String> labels) {
+        Map<String, Long> in(List<String> lines) {
+            return lines.stream()
+                    .filter(line -> line.startsWith(metric) && labels.stream().allMatch(line::contains))
+                    .collect(Collectors.toMap(
+                            line -> line.substring(0, line.lastIndexOf(' ')),
+                            line -> Math.round(Double.parseDouble(line.substring(line.lastIndexOf(' '))))));
+        }
+    }
+
+    record Counters(Series refusals, Series leases) {
+        /** The worker's own. Stores of 0.5.0 count only all workers together, which proves as much if no lease moves. */
+        static Counters of(String worker, List<String> scraped) {
+            String label = "worker=\"" + worker + "\"";
+            return scraped.stream().anyMatch(line -> line.startsWith(EVENTS))
+                    ? new Counters(
+                            new Series(EVENTS, List.of(label, "event=\"fenced\"")),
+                            new Series(EVENTS, List.of(label, "event=\"granted\"")))
+                    : new Counters(
+                            new Series("freshet_store_refused_deltas_total", List.of("reason=\"stale_token\"")),
+                            new Series("freshet_store_lease_requests_total", List.of("granted=\"true\"")));
+        }
+    }
+
     /** Counts from now until the first refusal that comes after {@link #LEAD}, when the zombie should wake. */
-    public static CompletableFuture<Fencing> watch(Endpoint gateway) {
+    public static CompletableFuture<Fencing> watch(Endpoint gateway, String worker) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     try (HttpClient http = HttpClient.newHttpClient()) {
-                        return watch(http, gateway);
+                        return watch(http, gateway, worker);
                     } catch (IOException | InterruptedException e) {
                         throw new CompletionException(e);
                     }
@@ -68,16 +95,20 @@ public record Fencing(long refusals, long leasesGranted) {
                         leasesGranted);
     }
 
-    private static Fencing watch(HttpClient http, Endpoint gateway) throws IOException, InterruptedException {
-        Map<String, Long> leasesBefore = leases(scrape(http, gateway));
+    private static Fencing watch(HttpClient http, Endpoint gateway, String worker)
+            throws IOException, InterruptedException {
+        List<String> first = scrape(http, gateway);
+        Counters counters = Counters.of(worker, first);
+        Map<String, Long> leasesBefore = counters.leases.in(first);
         Thread.sleep(LEAD.minusSeconds(1));
-        Map<String, Long> refusalsBefore = refusals(scrape(http, gateway));
+        Map<String, Long> refusalsBefore = counters.refusals.in(scrape(http, gateway));
         long deadline = Clock.now() + PATIENCE.toNanos();
         Fencing seen;
         do {
             Thread.sleep(POLL);
             List<String> now = scrape(http, gateway);
-            seen = new Fencing(rise(refusalsBefore, refusals(now)), rise(leasesBefore, leases(now)));
+            seen = new Fencing(
+                    rise(refusalsBefore, counters.refusals.in(now)), rise(leasesBefore, counters.leases.in(now)));
         } while (seen.refusals == 0 && Clock.now() < deadline);
         return seen;
     }
@@ -100,21 +131,5 @@ public record Fencing(long refusals, long leasesGranted) {
                 .timeout(PATIENCE)
                 .build();
         return http.send(request, HttpResponse.BodyHandlers.ofLines()).body().toList();
-    }
-
-    private static Map<String, Long> refusals(List<String> lines) {
-        return counters(lines, "freshet_store_refused_deltas_total", "reason=\"stale_token\"");
-    }
-
-    private static Map<String, Long> leases(List<String> lines) {
-        return counters(lines, "freshet_store_lease_requests_total", "granted=\"true\"");
-    }
-
-    private static Map<String, Long> counters(List<String> lines, String metric, String label) {
-        return lines.stream()
-                .filter(line -> line.startsWith(metric) && line.contains(label))
-                .collect(Collectors.toMap(
-                        line -> line.substring(0, line.lastIndexOf(' ')),
-                        line -> Math.round(Double.parseDouble(line.substring(line.lastIndexOf(' '))))));
     }
 }

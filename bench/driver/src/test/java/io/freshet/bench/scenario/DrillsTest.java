@@ -36,6 +36,21 @@ class DrillsTest {
     }
 
     @Test
+    void otherWorkersHandoversAreNotTheZombies() {
+        List<String> scraped = List.of(
+                "freshet_store_refused_deltas_total{node=\"s\",reason=\"stale_token\"} 9.0",
+                "freshet_store_lease_events_total{event=\"fenced\",node=\"s\",worker=\"worker-1\"} 2.0",
+                "freshet_store_lease_events_total{event=\"fenced\",node=\"s\",worker=\"worker-10\"} 7.0",
+                "freshet_store_lease_events_total{event=\"granted\",node=\"s\",worker=\"worker-2\"} 3.0");
+        Fencing.Counters own = Fencing.Counters.of("worker-1", scraped);
+        Fencing.Counters all = Fencing.Counters.of("worker-1", scraped.subList(0, 1));
+
+        assertThat(own.refusals().in(scraped).values()).containsExactly(2L);
+        assertThat(own.leases().in(scraped)).isEmpty();
+        assertThat(all.refusals().in(scraped).values()).containsExactly(9L);
+    }
+
+    @Test
     void onlyAProvedRefusalRaisesNoDoubt() {
         List<String> told = new ArrayList<>();
         Stage.Notes notes = new Stage.Notes() {

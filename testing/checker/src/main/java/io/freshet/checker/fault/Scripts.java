@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Predicate;
 
 /** The faults that are more than one blow to one node. */
 final class Scripts {
@@ -79,20 +78,20 @@ final class Scripts {
         stage.strike("freeze", worker);
         stage.cluster().freeze(worker.getFirst());
         stage.stayDown(worker, ZOMBIE_SECONDS - LEAD_SECONDS);
-        Runnable proof = watchWaking(stage, Fencing::isProved);
+        Runnable proof = watchWaking(stage, worker.getFirst());
         stage.cluster().resume(worker);
         return new Aftermath(stage.withoutWorker().and(Limits.CATCH_UP), proof);
     }
 
     /** Waits until a zombie is due to wake, and returns what checks afterwards that its delta was refused. */
-    private static Runnable watchWaking(Stage stage, Predicate<Fencing> isEnough) {
+    private static Runnable watchWaking(Stage stage, Node zombie) {
         // No partition cuts the first gateway off.
         Optional<CompletableFuture<Fencing>> watch = Optional.ofNullable(stage.clients())
                 .map(clients ->
-                        Fencing.watch(clients.gateways().all().getFirst().endpoint()));
+                        Fencing.watch(clients.gateways().all().getFirst().endpoint(), zombie.name()));
         Pause.seconds(LEAD_SECONDS);
         return () -> watch.map(CompletableFuture::join).ifPresent(fencing -> {
-            if (isEnough.test(fencing)) {
+            if (fencing.isProved()) {
                 stage.say(fencing.toString());
             } else {
                 stage.notDealt(fencing.toString());
@@ -126,8 +125,7 @@ final class Scripts {
         stage.stayDown(worker, ZOMBIE_SECONDS - PARTITION_SECONDS);
         Limits partition = cutOffCarriers(stage);
         Pause.seconds(PARTITION_SECONDS - LEAD_SECONDS);
-        // The heal can move leases in the same second, so here a refusal need not be the zombie's for certain.
-        Runnable proof = watchWaking(stage, fencing -> fencing.refusals() > 0);
+        Runnable proof = watchWaking(stage, worker.getFirst());
         stage.cluster().heal();
         stage.cluster().resume(worker);
         lag(stage, replicasOf(stage, "shipments"), 0);

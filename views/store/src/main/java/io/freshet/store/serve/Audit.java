@@ -47,18 +47,22 @@ final class Audit {
                 .register(metrics);
     }
 
-    void noteAcquire(Result result) {
+    void noteAcquire(String worker, Result result) {
         Counter.builder("freshet.store.lease.requests")
                 .description("Requests for a lease")
                 .tag("granted", String.valueOf(result instanceof Result.Granted))
                 .register(metrics)
                 .increment();
+        if (result instanceof Result.Granted) {
+            leaseEvents(worker, "granted").increment();
+        }
     }
 
     void note(String worker, Command.Apply piece, Result result) {
         switch (result) {
             case Result.Fenced _ -> {
                 refusals(Refusal.STALE_TOKEN).increment();
+                leaseEvents(worker, "fenced").increment();
                 // A holder has many pieces in flight, and one line tells the story.
                 if (!piece.token().equals(lastFenced)) {
                     lastFenced = piece.token();
@@ -95,6 +99,13 @@ final class Audit {
                     Result.NoRoom _,
                     Result.Unfit _ -> {}
         }
+    }
+
+    private Counter leaseEvents(String worker, String event) {
+        return Counter.builder("freshet.store.lease.events")
+                .description("Leases that a worker was granted, and deltas that it sent under one that it had lost")
+                .tags("worker", worker, "event", event)
+                .register(metrics);
     }
 
     private Counter refusals(Refusal reason) {

@@ -182,7 +182,7 @@ final class PublisherSession implements Link.Listener<Publishing.Request> {
         }
         link.send(new Publishing.Answer(id, result));
         if (command instanceof Command.Acquire) {
-            audit.noteAcquire(result);
+            audit.noteAcquire(link.peer(), result);
         }
         if (command instanceof Command.Acquire
                 || command instanceof Command.Fork
