@@ -43,6 +43,7 @@ import io.freshet.store.ViewRef;
 import io.freshet.store.protocol.Command.DroppedSource;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -173,6 +174,7 @@ final class Leadership {
             planner.tick(TICK);
             preparations.tick(TICK);
             sinks.tick(TICK);
+            schedules.tick(TICK);
             pace.tick(size(), this::takeNews).ifPresent(elapsed -> {
                 admissions.removeDrained(this::hasWork);
                 reconcile(elapsed);
@@ -255,17 +257,21 @@ final class Leadership {
             case ControllerCalls.FindLateMoment(List<String> sources, long tick) -> {
                 Moment moment = state.moments().latestSince(sources, tick);
                 if (moment != null) {
-                    schedules.markAwaited(moment);
+                    schedules.markAwaited(moment.seq());
                 }
                 reply.accept(new ControllerCalls.LateMoment(
                         moment, finder.isBehind(sources, tick), state.catalog().version()));
+            }
+            case ControllerCalls.KeepAwaited(long[] moments) -> {
+                Arrays.stream(moments).forEach(schedules::markAwaited);
+                reply.accept(new ControllerCalls.Kept());
             }
             case ControllerCalls.FindMoment(Frontier frontier) ->
                 reply.accept(new ControllerCalls.FoundMoment(state.moments().lastAt(frontier)));
             case ControllerCalls.TakeMoment _ -> {
                 long named = state.catalog().version();
                 finder.takeForReader(moment -> {
-                    schedules.markAwaited(moment);
+                    schedules.markAwaited(moment.seq());
                     reply.accept(new ControllerCalls.FreshMoment(
                             moment,
                             state.catalog().version(),

@@ -23,6 +23,7 @@ final class Timetable {
     private Moment end;
     private long endNanos;
     private boolean isOutOfLog;
+    private Schedule.StillAwaited stillAwaited = new Schedule.StillAwaited(0, new long[0]);
 
     Timetable(Env env, Moment start, ReplayHorizon horizon, Runnable onNews) {
         this.env = env;
@@ -57,7 +58,12 @@ final class Timetable {
     }
 
     boolean hasAwaited() {
-        return backlog.stream().anyMatch(Pending::awaited);
+        return backlog.stream().anyMatch(this::isAwaited);
+    }
+
+    /** Whether a reader was given the moment, and may still have it. */
+    boolean isAwaited(Pending pending) {
+        return pending.awaited() && !stillAwaited.excludes(pending.moment().seq());
     }
 
     boolean nextIsWithin(long seq) {
@@ -89,7 +95,7 @@ final class Timetable {
         boolean isAwaited = false;
         while (nextIsWithin(limit) && oldest().moment().tickMicros() < endTick) {
             Frontier reached = last.moment().frontier();
-            isAwaited |= last.awaited() && last.moment().seq() > published && !reached.equals(from);
+            isAwaited |= isAwaited(last) && last.moment().seq() > published && !reached.equals(from);
             if (isAwaited && !reached.equals(oldest().moment().frontier())) {
                 break;
             }
@@ -121,6 +127,7 @@ final class Timetable {
                     end = backlog.getLast().moment();
                     onNews.run();
                 }
+                case Schedule.StillAwaited rest -> stillAwaited = rest;
                 case Schedule.NotKept _ -> isOutOfLog = true;
             }
         }

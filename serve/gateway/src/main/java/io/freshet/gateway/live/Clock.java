@@ -1,6 +1,7 @@
 package io.freshet.gateway.live;
 
 import io.freshet.controller.client.ControllerClient;
+import io.freshet.controller.client.HeldMoments.Hold;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
@@ -44,7 +45,7 @@ final class Clock {
     private final List<String> sources;
     private final @Nullable ViewTrack lead;
     private final Set<Board> boards = new LinkedHashSet<>();
-    private final Deque<Moment> stops = new ArrayDeque<>();
+    private final Deque<Hold> stops = new ArrayDeque<>();
     private Set<Board> waiting = new LinkedHashSet<>();
     private CompletableFuture<Frontier> nextStop = new CompletableFuture<>();
     private @Nullable Timer timer;
@@ -215,8 +216,11 @@ final class Clock {
     @SuppressWarnings("ReferenceEquality") // A repetition is equal.
     private @Nullable Moment nextMoment() {
         Moment next = null;
-        while (!stops.isEmpty() && views.stream().allMatch(view -> view.hasReached(stops.getFirst()))) {
-            Moment stop = stops.removeFirst();
+        while (!stops.isEmpty()
+                && views.stream()
+                        .allMatch(view -> view.hasReached(stops.getFirst().moment()))) {
+            stops.getFirst().close();
+            Moment stop = stops.removeFirst().moment();
             next = isNew(stop) && isShared(stop) ? take(stop) : next;
         }
         for (Moment version : lead == null ? List.<Moment>of() : lead.versions().reversed()) {
@@ -252,10 +256,26 @@ final class Clock {
                     idlePeriods++;
                     boolean isServed = (lead != null || (lookedUp != null && nextStop.getNumberOfDependents() == 0))
                             && env.nanoTime() - tickNanos < 1000 * STOP_MICROS * (isUrgent ? 1 : IDLE_STOPS);
-                    if (!isAsking && !isServed && !boards.isEmpty() && (isUrgent || idlePeriods >= IDLE_STOPS)) {
+                    if (!isAsking
+                            && !isServed
+                            && isInStride()
+                            && !boards.isEmpty()
+                            && (isUrgent || idlePeriods >= IDLE_STOPS)) {
                         askForStop();
                     }
                 });
+    }
+
+    /**
+     * Views that have stalled will have to take a step for each stop. So the longer the oldest has waited, the fewer are asked for, and
+     * all clocks leave out the same ones.
+     */
+    private boolean isInStride() {
+        long waited = stops.isEmpty()
+                ? 0
+                : 1000 * hub.cluster().controller().lagMillis(stops.getFirst().moment());
+        long stride = Long.highestOneBit(Math.max(1, waited / STOP_MICROS / 2));
+        return Math.floorDiv(env.wallMicros() + STOP_MICROS / 2, STOP_MICROS) % stride == 0;
     }
 
     private void askForStop() {
@@ -320,14 +340,15 @@ final class Clock {
 
     private Moment addStop(Moment stop) {
         if (stops.size() == MOST_STOPS) {
-            stops.removeLast();
+            stops.removeLast().close();
         }
-        stops.add(stop.restrict(sources));
-        return stops.getLast();
+        stops.add(hub.cluster().controller().hold(stop.restrict(sources)));
+        return stops.getLast().moment();
     }
 
     void close() {
         tracks.forEach(track -> track.clocks().remove(this));
+        stops.forEach(Hold::close);
         if (timer != null) {
             timer.cancel();
             timer = null;

@@ -5,6 +5,7 @@ import io.freshet.catalog.Premise;
 import io.freshet.catalog.SourceDef;
 import io.freshet.catalog.ViewDef;
 import io.freshet.connect.api.SourceStatus;
+import io.freshet.controller.client.HeldMoments;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
@@ -53,7 +54,7 @@ public final class Snapshot implements AutoCloseable {
      * @param named the catalog that counts at it
      * @param after one that is no older than the moment
      */
-    record Pinned(Moment moment, Pin pin, Catalog named, Catalog after) {
+    record Pinned(Moment moment, HeldMoments.Hold hold, Pin pin, Catalog named, Catalog after) {
         /** A moment that may have the rest of a transaction must not show the definitions that it replaces. */
         void requireSwitched(ViewDef view) {
             if (after.replacements().isLeftBehind(view)) {
@@ -223,12 +224,7 @@ public final class Snapshot implements AutoCloseable {
                             if (late.moment() != null) {
                                 close();
                                 lateMoments += sources.size() > 1 ? 1 : 0;
-                                best[0] = new Pinned(
-                                        late.moment(),
-                                        cluster.mirror().pin(late.moment()),
-                                        fresh.named,
-                                        cluster.catalog());
-                                pinned = best[0];
+                                best[0] = pin(late.moment(), fresh.named, cluster.catalog());
                             } else if (late.isComing()) {
                                 return Futures.againAfter(job.sleep(RETRY_DELAY));
                             }
@@ -285,10 +281,15 @@ public final class Snapshot implements AutoCloseable {
                             .anyMatch(view -> after.successor(view).isPresent())) {
                 return takeNow(job);
             }
-            Pinned taken = new Pinned(named.moment(), cluster.mirror().pin(named.moment()), named.catalog(), after);
-            pinned = taken;
-            return CompletableFuture.completedFuture(taken);
+            return CompletableFuture.completedFuture(pin(named.moment(), named.catalog(), after));
         });
+    }
+
+    private Pinned pin(Moment moment, Catalog named, Catalog after) {
+        Pinned taken = new Pinned(
+                moment, cluster.controller().hold(moment), cluster.mirror().pin(moment), named, after);
+        pinned = taken;
+        return taken;
     }
 
     /** A moment that has a transaction's DDL must have its rows. */
@@ -302,6 +303,7 @@ public final class Snapshot implements AutoCloseable {
     public void close() {
         if (pinned != null) {
             pinned.pin.close();
+            pinned.hold.close();
             pinned = null;
             atMoment = null;
         }

@@ -49,6 +49,7 @@ public final class ControllerClient {
     private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration SINKS_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration RENEWAL_TIMEOUT = Duration.ofSeconds(1);
 
     private final Env env;
     private final CatalogCache cache;
@@ -57,6 +58,7 @@ public final class ControllerClient {
     private final LagClock clock;
     private final FutureTime futureTime;
     private final FrontierDates dates;
+    private final HeldMoments held;
     private @Nullable CatalogWriter writer;
     private @Nullable Bookmark catalogKnownAt;
     private volatile Map<Long, ViewLoad> viewLoads = Map.of();
@@ -73,6 +75,8 @@ public final class ControllerClient {
         this.futureTime = new FutureTime(env);
         this.calls = new LeaderClient<>(env, voters, ControllerCalls.PROTOCOL);
         this.dates = new FrontierDates(env, calls, READ_TIMEOUT);
+        this.held = new HeldMoments(
+                env, renewal -> call(renewal, RENEWAL_TIMEOUT, (reply, result) -> result.complete(reply)));
         this.watch = new LeaderLink<>(env, voters, Watch.PROTOCOL, new Watcher());
     }
 
@@ -154,10 +158,15 @@ public final class ControllerClient {
 
     /**
      * Gives a moment for a read-only transaction. It was taken after this call, has every source that answered, and
-     * each view over those sources steps through it. It fails with 57P03 if the controller can't be reached.
+     * each view over those sources steps through it if it is {@linkplain #hold held}. It fails with 57P03 if the controller can't be reached.
      */
     public CompletableFuture<Moment> takeMoment() {
         return takeMoments().thenApply(List::getFirst);
+    }
+
+    /** Keeps views from leaping over a moment that has just been given, however late they get to it. */
+    public HeldMoments.Hold hold(Moment moment) {
+        return held.hold(moment);
     }
 
     /** Gives such a moment, and after it the latest one of each source that it lacks. The catalog has all that they hold. */

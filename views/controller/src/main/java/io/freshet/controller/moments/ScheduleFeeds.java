@@ -3,14 +3,13 @@ package io.freshet.controller.moments;
 import io.freshet.controller.protocol.Schedule;
 import io.freshet.core.Moment;
 import io.freshet.runtime.net.Link;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Sends each run the logged moments that serve its sources. */
@@ -19,7 +18,7 @@ public final class ScheduleFeeds {
     private static final int ENTRIES_A_SWEEP = 1000;
 
     private final MomentLog log;
-    private final SortedSet<Long> awaited = new TreeSet<>();
+    private final AwaitedMoments awaited = new AwaitedMoments();
     /** By the sources that they follow. Among many sources, most entries serve few of them. */
     private final Map<List<String>, Set<Feed>> feeds = new LinkedHashMap<>();
 
@@ -31,16 +30,19 @@ public final class ScheduleFeeds {
         return new Feed(link);
     }
 
-    /** A reader was given this moment. If the next leader forgets that, the worst that it can get is 40001. */
-    public void markAwaited(Moment moment) {
-        awaited.add(moment.seq());
+    /** A reader was given the moment of this number, or still has it. */
+    public void markAwaited(long seq) {
+        awaited.mark(seq);
+    }
+
+    public void tick(Duration elapsed) {
+        awaited.tick(elapsed)
+                .ifPresent(rest -> feeds.values().forEach(alike -> alike.forEach(feed -> feed.tell(rest))));
     }
 
     /** The log has grown by this entry. */
     public void logged(Moment entry) {
-        while (!awaited.isEmpty() && !log.keepsAfter(awaited.first())) {
-            awaited.removeFirst();
-        }
+        awaited.keepOnlyWithin(log);
         boolean isEverybodysTurn = entry.seq() % ENTRIES_A_SWEEP == 0;
         feeds.forEach((sources, alike) -> {
             if (isEverybodysTurn || entry.frontier().hasAll(sources)) {
@@ -71,6 +73,13 @@ public final class ScheduleFeeds {
                 examined = log.lastSeq();
             }
             send();
+        }
+
+        /** Each says all that earlier ones did, and a run that misses the last only takes more steps. */
+        void tell(Schedule.StillAwaited rest) {
+            if (link.isWritable()) {
+                link.send(rest);
+            }
         }
 
         void send() {

@@ -10,6 +10,7 @@ import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.net.Protocol;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +72,18 @@ public final class ControllerCalls {
     @Since(8)
     public record AcceptTime() implements Request {}
 
+    /** Names the moments, by their numbers, at which the caller's readers may still read views. Answered with {@link Kept}. */
+    @Tag(23)
+    @Since(8)
+    public record KeepAwaited(long[] moments) implements Request {
+        public static final Duration PERIOD = Duration.ofMillis(250);
+    }
+
     public sealed interface Reply {}
+
+    @Tag(23)
+    @Since(8)
+    public record Kept() implements Reply {}
 
     @Tag(21)
     @Since(8)

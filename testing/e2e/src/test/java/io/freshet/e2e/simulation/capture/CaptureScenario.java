@@ -350,7 +350,9 @@ final class CaptureScenario {
 
                     @Override
                     public void onMessage(Schedule.Event event) {
-                        ((Schedule.Moments) event).entries().forEach(entry -> step(entry.moment()));
+                        if (!(event instanceof Schedule.StillAwaited)) {
+                            ((Schedule.Moments) event).entries().forEach(entry -> step(entry.moment()));
+                        }
                     }
                 }));
     }
