@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.runtime.admin.Readings;
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.Simulation;
-import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +44,7 @@ class BacklogSimulationTest {
         scenario.lagReplicas(Duration.ofMinutes(1));
         write(WRITES, () -> succeed(reader, "BEGIN READ ONLY; TABLE ones; COMMIT"));
 
-        assertThat(stepsToCatchUp()).isLessThan(WRITES / 5);
+        assertThat(stepsToCatchUp()).isBetween(1.0, WRITES / 5.0);
     }
 
     @Test
@@ -54,7 +56,7 @@ class BacklogSimulationTest {
         succeed(patient, "BEGIN READ ONLY; TABLE ones");
         write(WRITES / 2, other);
 
-        assertThat(stepsToCatchUp()).isLessThan(WRITES / 5);
+        assertThat(stepsToCatchUp()).isBetween(1.0, WRITES / 5.0);
         assertThat(succeed(patient, "SELECT n FROM counted")).isEqualTo(String.valueOf(WRITES / 2));
     }
 
@@ -66,7 +68,7 @@ class BacklogSimulationTest {
         scenario.lagReplicas(Duration.ofMinutes(1));
         write(WRITES, () -> {});
 
-        assertThat(stepsToCatchUp()).isLessThan(WRITES / 8);
+        assertThat(stepsToCatchUp()).isBetween(1.0, WRITES / 8.0);
         assertThat(ended).isEmpty();
     }
 
@@ -78,19 +80,16 @@ class BacklogSimulationTest {
         }
     }
 
+    /** For each of the two views, which are in different groups. */
     private double stepsToCatchUp() {
-        double before = steps();
+        MeterRegistry counted = new SimpleMeterRegistry();
+        for (String worker : sim.config().names(Role.WORKER)) {
+            ((CompositeMeterRegistry) scenario.envOf(worker).metrics()).add(counted);
+        }
         scenario.lagReplicas(Duration.ZERO);
         sim.runFor(Duration.ofSeconds(2));
         assertThat(succeed(writer, "SELECT n FROM counted")).isEqualTo(succeed(writer, "SELECT n FROM a.counter"));
-        return steps() - before;
-    }
-
-    private double steps() {
-        return sim.config().names(Role.WORKER).stream()
-                .flatMap(worker -> scenario.envOf(worker).metrics().find(Readings.LEASED_STEPS).counters().stream())
-                .mapToDouble(Counter::count)
-                .sum();
+        return counted.get(Readings.LEASED_STEPS).counter().count() / 2;
     }
 
     private static @Nullable String succeed(SqlClient client, String sql) {
