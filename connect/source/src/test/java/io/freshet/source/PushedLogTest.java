@@ -3,12 +3,14 @@ package io.freshet.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.core.KeyRange;
+import io.freshet.runtime.Env;
 import io.freshet.sim.SimNode;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,10 +19,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Streams that share a process's pushed log give what reads of their own would. */
 class PushedLogTest {
     private static final String SCHEMA =
-            "CREATE TABLE s.t (id bigint PRIMARY KEY, a bigint, b bigint); CREATE TABLE s.wide (id bigint PRIMARY KEY, note text, a bigint)";
+            "CREATE TABLE s.t (id bigint PRIMARY KEY, a bigint, b bigint); CREATE TABLE s.wide (id bigint PRIMARY KEY, note text, a bigint);"
+                    + "CREATE TABLE s.many (id bigint PRIMARY KEY, a bigint, b bigint, c bigint, d bigint, e bigint, f bigint)";
 
     private final MeterRegistry metrics = new SimpleMeterRegistry();
     private SimulatedSource source;
+    private Env worker;
     private SourceChanges logs;
     private long head;
 
@@ -32,7 +36,7 @@ class PushedLogTest {
         Reader(String table, KeyRange range, int... columns) {
             selection = new Selection(
                     List.of(new Selection.TableColumns(source.sql.table(table).id(), columns)), range);
-            stream = logs.open(source.client, SimulatedSource.NAME, selection);
+            stream = logs.open(worker, SimulatedSource.NAME, selection);
         }
 
         /** Reads up to the head, and returns how many rows that gave. */
@@ -55,8 +59,9 @@ class PushedLogTest {
     private void start(long memoryBytes) {
         source = new SimulatedSource(
                 1, SCHEMA.replace("s.", SimulatedSource.NAME + "."), "storage.memory_bytes", memoryBytes);
-        ((CompositeMeterRegistry) source.client.metrics()).add(metrics);
-        logs = SourceChanges.connect(source.client);
+        worker = source.sim.tool("worker");
+        ((CompositeMeterRegistry) worker.metrics()).add(metrics);
+        logs = SourceChanges.connect(worker);
     }
 
     private void load(long first, long last) {
@@ -91,6 +96,64 @@ class PushedLogTest {
         assertThat(readers.get(1).catchUp()).isEqualTo(4);
         assertThat(readers.get(2).catchUp()).isBetween(19_000, 21_000);
         assertThat(readsAlone()).isEqualTo(atFirst);
+    }
+
+    @Test
+    void anUpdateCostsItsLinkOnlyWhatIsReadAndNothingTwice() {
+        start(1 << 30);
+        Reader reader = new Reader("many", KeyRange.ALL, 1, 3, 4, 5);
+        long big = 1L << 60;
+        head = source.load("many", 1, 1000, id -> new long[] {id, big, big, big, big, big, big});
+        reader.catchUp();
+
+        // Whole rows would take 130 bytes for each update, and the read columns of both 90.
+        assertThat(bytesPushedFor("UPDATE %s.many SET c = 1", reader)).isBetween(40_000L, 60_000L);
+        assertThat(bytesPushedFor("UPDATE %s.many SET b = 1", reader)).isLessThan(200);
+        for (String values : List.of("a = 0", "a = id, e = -id, f = 2", "b = 3, c = id * id, d = 5")) {
+            commit("UPDATE %s.many SET " + values);
+            assertThat(reader.catchUp()).isEqualTo(2000);
+        }
+        assertThat(readsAlone()).isLessThan(2);
+    }
+
+    private long bytesPushedFor(String statement, Reader reader) {
+        long before = bytesReceived();
+        commit(statement);
+        source.sim.runFor(Duration.ofMillis(100));
+        Collected rows = new Collected();
+        reader.stream.changes(reader.position, head, rows);
+        source.sim.runUntil(rows::hasEnded);
+        reader.position = head;
+        return bytesReceived() - before;
+    }
+
+    private long bytesReceived() {
+        return source.sim.node("worker").usage().counts().receivedBytes();
+    }
+
+    @Test
+    void aReaderThatIsFarBehindIsPushedNothingUntilItIsNearAgain() {
+        start(1 << 20);
+        Reader late = new Reader("t", KeyRange.ALL, 0, 1, 2);
+        load(1, 10);
+        late.catchUp();
+        long[] bytesOfSecond = new long[30];
+        for (int second = 0; second < bytesOfSecond.length; second++) {
+            long before = bytesReceived();
+            load(10_000L * (second + 1), 10_000L * (second + 1) + 6999);
+            source.sim.runFor(Duration.ofSeconds(1));
+            bytesOfSecond[second] = bytesReceived() - before;
+        }
+        assertThat(Arrays.stream(bytesOfSecond).limit(3).sum()).isGreaterThan(100_000);
+        assertThat(Arrays.stream(bytesOfSecond).skip(5).sum()).isLessThan(20_000);
+
+        assertThat(late.catchUp()).isEqualTo(30 * 7000);
+        load(11, 20);
+        late.catchUp();
+        double onceNear = readsAlone();
+        load(21, 30);
+        assertThat(late.catchUp()).isEqualTo(10);
+        assertThat(readsAlone()).isEqualTo(onceNear);
     }
 
     @Test

@@ -15,6 +15,7 @@ import java.nio.ByteOrder;
  * 10        bytes, after a 4-byte length (240 or more)
  * 11        an error, after a 4-byte length
  * 12        no value, but a whole bundle of rows that a source stores as one, after a 4-byte length
+ * 13        no value, but the start of a patch, which stands for an update's new row on its way to a worker
  * 16 to 255 0 to 239 bytes
  * </pre>
  *
@@ -32,6 +33,9 @@ public final class RowFormat {
 
     /** The header of a bundle. No row starts with it. */
     public static final byte BUNDLE_HEADER = 12;
+
+    /** The header of a patch. No row starts with it. */
+    public static final byte PATCH_HEADER = 13;
 
     /** The room that writing a word, or the header of any value, may touch. */
     public static final int SLACK = 1 + Long.BYTES;

@@ -33,6 +33,7 @@ public final class Projector {
     private long byteSize;
     private final RowReader reader = new RowReader();
     private final RowBuilder padded = new RowBuilder();
+    private final RowBuilder patched = new RowBuilder();
     private final RowBuilder oldColumns = new RowBuilder();
     private final RowBuilder newColumns = new RowBuilder();
 
@@ -131,7 +132,7 @@ public final class Projector {
             return;
         }
         RowBuilder before = project(table, oldRow, oldColumns);
-        RowBuilder after = project(table, newRow, newColumns);
+        RowBuilder after = project(table, Patches.apply(oldRow, newRow, patched), newColumns);
         if (!Slice.of(before).equals(Slice.of(after))) {
             gather(table, slice, -1, before);
             gather(table, slice, 1, after);

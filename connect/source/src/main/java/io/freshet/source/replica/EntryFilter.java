@@ -1,5 +1,6 @@
 package io.freshet.source.replica;
 
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.KeyRange;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
@@ -9,6 +10,7 @@ import io.freshet.source.log.Bundles;
 import io.freshet.source.log.Changes;
 import io.freshet.source.log.CommittedEntry;
 import io.freshet.source.log.LogEntry;
+import io.freshet.source.log.Patches;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.BitSet;
@@ -18,11 +20,10 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cuts entries down to what one process reads, and leaves them entries: without the changes of other tables and keys, and with nulls
- * for the unread values of long rows. Short rows cost less to send than to take apart.
+ * Cuts entries down to what one process reads, and leaves them entries: without the changes of other tables and keys, without updates
+ * of unread columns, with nulls for unread values, and with {@link Patches} for the new rows of updates.
  */
 final class EntryFilter {
-    private static final int LONG_ROW_BYTES = 200;
     private static final int MOST_REUSED_BYTES = 128 << 10;
     private static final LogEntry NOTHING = new LogEntry.Commits(new int[0], new byte[0], List.of(), null, null);
 
@@ -75,19 +76,9 @@ final class EntryFilter {
         for (int i = 0; i < ends.length; i++) {
             for (Changes change = new Changes(changes, start, ends[i]); change.next(); ) {
                 BitSet read = columns.get(change.tableId());
-                if (read == null
-                        || (range.count() > 1 && !range.contains(change.key().hash()))) {
-                    continue;
-                }
-                if (change.length() <= LONG_ROW_BYTES) {
-                    kept.addEncoded(changes, change.start(), change.length());
-                } else {
-                    Changes.append(
-                            kept,
-                            change.tableId(),
-                            change.key(),
-                            blank(change.oldRow(), read, oldRow),
-                            blank(change.newRow(), read, newRow));
+                if (read != null
+                        && (range.count() == 1 || range.contains(change.key().hash()))) {
+                    cut(change, read, kept);
                 }
             }
             start = ends[i];
@@ -96,20 +87,37 @@ final class EntryFilter {
         return kept.toBytes();
     }
 
+    private void cut(Changes change, BitSet read, RowBuilder kept) {
+        Slice before = change.oldRow();
+        Slice after = change.newRow();
+        Slice patch = before != null && after != null && !Bundles.isOne(before) && !Bundles.isOne(after)
+                ? Patches.between(before, after, read, newRow)
+                : null;
+        if (patch == null || !Patches.changesNothing(patch)) {
+            Changes.append(
+                    kept,
+                    change.tableId(),
+                    change.key(),
+                    blank(before, read, oldRow),
+                    patch != null && ClusterVersion.spoken() >= 8 ? patch : blank(after, read, newRow));
+        }
+    }
+
     private static @Nullable Slice blank(@Nullable Slice row, BitSet read, RowBuilder scratch) {
-        if (row == null || row.length() <= LONG_ROW_BYTES || Bundles.isOne(row)) {
+        if (row == null || Bundles.isOne(row)) {
             return row;
         }
         scratch.clear();
-        for (int at = row.offset(), column = 0; at < row.offset() + row.length(); column++) {
-            int end = RowFormat.skip(row.data(), at);
-            if (read.get(column)) {
-                scratch.addEncoded(row.data(), at, end - at);
-            } else {
-                scratch.addNull();
+        int end = row.offset() + row.length();
+        int copied = row.offset();
+        for (int at = copied, column = 0; at < end; column++) {
+            int next = RowFormat.skip(row.data(), at);
+            if (!read.get(column)) {
+                scratch.addEncoded(row.data(), copied, at - copied).addNull();
+                copied = next;
             }
-            at = end;
+            at = next;
         }
-        return Slice.of(scratch);
+        return copied == row.offset() ? row : Slice.of(scratch.addEncoded(row.data(), copied, end - copied));
     }
 }
