@@ -72,6 +72,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
     private final LeaderSessions sessions;
     private final DiskRoom diskRoom;
     private final SickLeave sickLeave;
+    private final LeadSpread spread;
     private final BusySignal busySignal;
     private Phase phase = Phase.OPENING;
     private @Nullable RaftEngine engine;
@@ -103,6 +104,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
 
         this.peers = new Peers(env, roster, events);
         this.sickLeave = new SickLeave(env, peers, health);
+        this.spread = new LeadSpread(env);
         this.busySignal = new BusySignal(env, roster, events);
         this.quarantine = new Quarantine(env, peers);
         this.rejoin = new Rejoin(env, recovery, folder, roster, peers, quarantine);
@@ -316,6 +318,9 @@ public final class Member<R> implements ReplicatedGroup<R> {
     }
 
     private void followEngine(RaftEngine running) {
+        if (running.leader() != null) {
+            spread.onLeader();
+        }
         Leadership<R> current = leadership;
         if (current != null && !(running.isLeader() && current.term == ledger.term())) {
             endLeadership();
@@ -436,7 +441,10 @@ public final class Member<R> implements ReplicatedGroup<R> {
             if (message instanceof RaftMessage.Accepted && applier.backlogBytes() > MOST_UNAPPLIED_BYTES) {
                 // The leader sends no more until it has this answer.
                 applier.whenIdle(() -> send(member, message));
-            } else if (rejoin.allows(message) && sickLeave.allows(message) && !quarantine.holds(member)) {
+            } else if (rejoin.allows(message)
+                    && sickLeave.allows(message)
+                    && spread.allows(message)
+                    && !quarantine.holds(member)) {
                 peers.send(member, new PeerMessage.Raft(message));
             }
         }
