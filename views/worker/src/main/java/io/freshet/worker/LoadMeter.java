@@ -4,6 +4,7 @@ import io.freshet.controller.load.Capacity;
 import io.freshet.controller.load.HotKey;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.load.ViewShares;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.row.RowBatch;
 import io.freshet.dataflow.KeySampler;
 import io.freshet.expr.value.ValueType;
@@ -82,8 +83,11 @@ final class LoadMeter {
         scannedRows = count;
     }
 
-    /** @param isLevel whether the range is past its fill and, as far as it knows, its catching up */
-    RangeLoad read(StepTimes times, boolean isLevel, ViewShares shares) {
+    /**
+     * @param isLevel whether the range is past its fill and, as far as it knows, the catching up that follows
+     * @param isCatchingUp see {@link RangeLoad#isCatchingUp}
+     */
+    RangeLoad read(StepTimes times, boolean isLevel, boolean isCatchingUp, ViewShares shares) {
         long now = env.nanoTime();
         long cpu = slices.cpuNanos();
         if (now - sampledSince >= SAMPLE_NANOS) {
@@ -119,7 +123,8 @@ final class LoadMeter {
                 wasSteady,
                 Math.max(filledRows, scannedRows),
                 shares,
-                wasSteady && (isFull || capacity.isBusyWith(cores)) ? operators.half(isFull) : List.of());
+                wasSteady && (isFull || capacity.isBusyWith(cores)) ? operators.half(isFull) : List.of(),
+                isCatchingUp && ClusterVersion.spoken() >= 8 ? true : null);
         wasLevel = isLevel;
         readAt = now;
         cpuBefore = cpu;

@@ -12,12 +12,18 @@ final class Overrun {
     /** A run that takes in nothing for this long is stuck rather than slow. */
     private static final long STUCK_NANOS = Duration.ofSeconds(60).toNanos();
 
-    private static final long BEHIND_MICROS = 2_000_000;
+    static final long BEHIND_MICROS = 2_000_000;
     private static final long RECOVERED_MICROS = 1_000_000;
     private static final long BLAME_NANOS = Duration.ofSeconds(10).toNanos();
 
+    /** A stall makes one step late, and the next that was in hand. */
+    private static final int LOSING_STEPS = 3;
+
     private long progressNanos;
     private long lagMicros;
+
+    /** How many steps in a row have each ended further behind than the one before. */
+    private int laterSteps;
 
     /** How much of the lag has another cause. */
     private long excusedMicros;
@@ -33,6 +39,7 @@ final class Overrun {
     void stepFinished(long nowNanos, long newLagMicros) {
         excusedMicros = Math.min(newLagMicros, Math.max(excusedMicros, newLagMicros - lagMicros));
         overrun = newLagMicros > (overrun ? RECOVERED_MICROS : BEHIND_MICROS + excusedMicros);
+        laterSteps = newLagMicros > Math.max(lagMicros, RECOVERED_MICROS) ? laterSteps + 1 : 0;
         lagMicros = newLagMicros;
         progressNanos = nowNanos;
     }
@@ -52,6 +59,11 @@ final class Overrun {
         long passed = Math.clamp(nowNanos - storesSeenNanos, 0, BLAME_NANOS);
         storesBehindNanos = Math.clamp(storesBehindNanos + (keepUp ? -passed : passed), 0, BLAME_NANOS);
         storesSeenNanos = nowNanos;
+    }
+
+    /** Whether it is falling ever further behind, whatever the cause. */
+    boolean isLosingGround() {
+        return laterSteps >= LOSING_STEPS;
     }
 
     boolean isOfStores() {

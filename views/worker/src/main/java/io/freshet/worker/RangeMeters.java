@@ -43,13 +43,14 @@ final class RangeMeters {
     }
 
     /** What the range has cost since the last call. The size of state that is {@code inUse} is read once it no longer is. */
-    RangeLoad read(StepTimes times, long scannedRows, boolean isReady, boolean inUse) {
+    RangeLoad read(StepTimes times, long scannedRows, boolean isReady, boolean isCatchingUp, boolean inUse) {
         isReadingDue = inUse;
         if (!inUse) {
             meter.readState();
         }
         meter.scanned(scannedRows);
-        return meter.read(times, isReady, reportsShares ? operators.shares(run.views()) : ViewShares.NONE);
+        return meter.read(
+                times, isReady, isCatchingUp, reportsShares ? operators.shares(run.views()) : ViewShares.NONE);
     }
 
     /** A job of the slices has ended. */

@@ -1,6 +1,8 @@
 package io.freshet.controller.load;
 
+import io.freshet.core.codec.Since;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one key range cost in the last second or so.
@@ -15,6 +17,7 @@ import java.util.List;
  * @param isSteady whether it was filled and had caught up for all of that time
  * @param filledRows the rows of its snapshot that it has read
  * @param half if it has outgrown its worker, views that would take about half of its cost to another group. There may be none.
+ * @param isCatchingUp true if it speaks for a run that publishes, is seconds behind its replicas, and is not falling further behind; else null
  */
 public record RangeLoad(
         double cores,
@@ -29,8 +32,9 @@ public record RangeLoad(
         boolean isSteady,
         long filledRows,
         ViewShares shares,
-        List<Long> half) {
+        List<Long> half,
+        @Since(8) @Nullable Boolean isCatchingUp) {
     /** That of a range which has yet to report. */
     public static final RangeLoad UNKNOWN =
-            new RangeLoad(0, 0, 0, 0, 0, 0, Long.MAX_VALUE, 0, List.of(), false, 0, ViewShares.NONE, List.of());
+            new RangeLoad(0, 0, 0, 0, 0, 0, Long.MAX_VALUE, 0, List.of(), false, 0, ViewShares.NONE, List.of(), null);
 }

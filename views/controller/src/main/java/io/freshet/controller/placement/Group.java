@@ -35,6 +35,11 @@ public record Group(
             return health.isReady()
                     && load.ranges().stream().allMatch(range -> range.load().isSteady());
         }
+
+        boolean isCatchingUp() {
+            return load.leased()
+                    && Boolean.TRUE.equals(load.ranges().getFirst().load().isCatchingUp());
+        }
     }
 
     /** The groups of a placement, oldest first. */

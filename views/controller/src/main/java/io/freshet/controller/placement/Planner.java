@@ -74,6 +74,7 @@ public final class Planner {
     private final Set<Long> knownEvicted = new HashSet<>();
     private final Affinity affinity = new Affinity();
     private final Handovers handovers = new Handovers();
+    private final Backlog backlog = new Backlog();
     private final Rebalancer rebalancer;
     private final SavedRuns saved;
     private Duration examinedAt = Duration.ZERO;
@@ -157,6 +158,7 @@ public final class Planner {
         private final List<Long> stopped = new ArrayList<>();
         private final Duration quiet = now.minus(catalogChangedAt);
         private final boolean allSettled;
+        private final boolean hasBacklog;
         private long nextGroup;
 
         Round(Situation situation) {
@@ -167,6 +169,7 @@ public final class Planner {
                     .collect(Collectors.toSet());
             this.nextGroup = situation.nextGroup();
             this.allSettled = situation.groups().stream().allMatch(group -> group.isSettled() || group.isBroken());
+            this.hasBacklog = backlog.observe(situation.groups(), now);
         }
 
         Placement.Change plan() {
@@ -195,7 +198,9 @@ public final class Planner {
                 groups.removeAll(replaced);
                 maintain(sources, groups);
             });
-            if (shortages.isEmpty()
+            if (hasBacklog) {
+                rebalancer.forgetAll();
+            } else if (shortages.isEmpty()
                     && stopped.isEmpty()
                     && now.minus(examinedAt)
                                     .compareTo(EXAMINE_EVERY.multipliedBy(
@@ -402,7 +407,7 @@ public final class Planner {
 
         /** A fill takes processors from the runs that publish, so those that can wait are done one at a time. */
         private boolean isCalm() {
-            return shortages.isEmpty() && allSettled;
+            return shortages.isEmpty() && allSettled && !hasBacklog;
         }
 
         /** Halves a broken group until the view to blame stands alone. That one is tried again now and then. */
@@ -461,11 +466,14 @@ public final class Planner {
             return age(run).compareTo(isRecent ? LONG_HEAD_START : HEAD_START) < 0;
         }
 
-        /** When machines fall silent, the rest have just been given their load. To build all the lost standbys at once would stall the holders. */
+        /** When machines fall silent, the rest have just been given their load. To build all the lost standbys at once would stall the holders, and so would any during a backlog. */
         private boolean mustQueue(Group group) {
-            if (group.runs(RunHealth::isReady).isEmpty()
-                    || group.runs(health -> health.silentWorker() != null).isEmpty()) {
+            if (group.runs(RunHealth::isReady).isEmpty()) {
                 return false;
+            }
+            if (hasBacklog
+                    || group.runs(health -> health.silentWorker() != null).isEmpty()) {
+                return hasBacklog;
             }
             long building = situation.groups().stream()
                     .flatMap(each -> each.runs(health -> health.isSound() && !health.isReady()).stream())

@@ -69,6 +69,11 @@ final class Rebalancer {
         wishes.remove(run.id());
     }
 
+    /** Every reason must hold afresh. */
+    void forgetAll() {
+        wishes.clear();
+    }
+
     boolean hasWishes() {
         return !wishes.isEmpty();
     }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -18,6 +19,9 @@ import org.slf4j.LoggerFactory;
 public final class SickWorkers {
     private static final Logger LOG = LoggerFactory.getLogger(SickWorkers.class);
     private static final int MOST_COMPARED = 15;
+
+    /** With what it exchanges, a worker that reads so many takes about a tenth of a gigabit link. */
+    private static final long LOADED_ROWS_A_SECOND = 100_000;
 
     private static final class Chart {
         final Diagnosis diagnosis = new Diagnosis();
@@ -60,7 +64,7 @@ public final class SickWorkers {
         return chart(worker).probation.isOn(nowNanos);
     }
 
-    void review(List<WorkerId> live, Duration now) {
+    void review(List<WorkerId> live, ToLongFunction<WorkerId> rowsPerSecond, Duration now) {
         nowNanos = now.toNanos();
         for (WorkerId worker : live) {
             Chart chart = chart(worker);
@@ -69,7 +73,7 @@ public final class SickWorkers {
                 continue;
             }
             chart.diagnosis
-                    .review(chart.health, peersOf(worker, live), nowNanos)
+                    .review(chart.health, sample(peersOf(worker, live, rowsPerSecond)), nowNanos)
                     .ifPresent(symptom -> {
                         if (!contains(worker)) {
                             LOG.warn(
@@ -82,12 +86,21 @@ public final class SickWorkers {
         }
     }
 
-    /** Of many workers it takes some from all over, since neighbours by name may share a machine. */
-    private List<Health> peersOf(WorkerId worker, List<WorkerId> live) {
-        int stride = Math.ceilDiv(live.size(), MOST_COMPARED);
-        return IntStream.iterate(0, place -> place < live.size(), place -> place + stride)
-                .mapToObj(live::get)
+    /** A full link loses packets, and so would any other that got the work. So a loaded worker is compared only with those that read half as much. */
+    private static List<WorkerId> peersOf(
+            WorkerId worker, List<WorkerId> live, ToLongFunction<WorkerId> rowsPerSecond) {
+        long own = rowsPerSecond.applyAsLong(worker);
+        return live.stream()
                 .filter(other -> !other.equals(worker))
+                .filter(other -> own < LOADED_ROWS_A_SECOND || 2 * rowsPerSecond.applyAsLong(other) >= own)
+                .toList();
+    }
+
+    /** Of many workers it takes some from all over, since neighbours by name may share a machine. */
+    private List<Health> sample(List<WorkerId> peers) {
+        int stride = Math.ceilDiv(peers.size(), MOST_COMPARED);
+        return IntStream.iterate(0, place -> place < peers.size(), place -> place + stride)
+                .mapToObj(peers::get)
                 .map(other -> chart(other).health)
                 .toList();
     }

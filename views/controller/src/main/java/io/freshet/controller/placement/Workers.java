@@ -65,7 +65,7 @@ public final class Workers {
 
     /** Compares the live workers' health. */
     public void diagnose() {
-        sick.review(live(), now);
+        sick.review(live(), this::rowsPerSecond, now);
     }
 
     /** Files a report. A range whose load isn't given keeps the last. */
@@ -215,6 +215,15 @@ public final class Workers {
                 health.isReady(),
                 run.tableRows(),
                 ranges);
+    }
+
+    private long rowsPerSecond(WorkerId id) {
+        Worker worker = byName.get(id.name());
+        return worker == null
+                ? 0
+                : worker.loads.values().stream()
+                        .mapToLong(RangeLoad::rowsPerSecond)
+                        .sum();
     }
 
     private static @Nullable RangeReport report(@Nullable Worker worker, Run run) {

@@ -70,6 +70,9 @@ final class FakeCluster {
     /** The runs of this view get nowhere. */
     long heldView;
 
+    /** Whether the holders say that they are catching up. */
+    boolean hasBacklog;
+
     int runsStarted;
 
     private final Workers workers = new Workers(0, Duration.ofSeconds(3), Duration.ZERO);
@@ -228,7 +231,8 @@ final class FakeCluster {
                 isFilled(run),
                 0,
                 ViewShares.NONE,
-                capacity.isBusyWith(used) ? apart : List.of());
+                capacity.isBusyWith(used) ? apart : List.of(),
+                hasBacklog ? true : null);
     }
 
     private RangeReport reportOf(Run run) {

@@ -9,6 +9,7 @@ import io.freshet.controller.load.HotKey;
 import io.freshet.runtime.config.NodeSpec;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -92,6 +93,48 @@ class RebalancingTest {
         assertCopiesApart(NodeSpec::zone);
         assertThat(cluster.runsStarted).isEqualTo(12);
         assertAtRest();
+    }
+
+    @Test
+    void aBacklogIsWorkedOffBeforeAnyRunIsSplitOrAnyStandbyRebuilt() {
+        addMachines(24, 1, 1);
+        createSixGroups();
+        runSeconds(90);
+        int started = cluster.runsStarted;
+        cluster.hasBacklog = true;
+        cluster.cores.replaceAll((_, cores) -> 4 * cores);
+        runSeconds(5);
+        cluster.alive.remove(aStandbysWorker());
+        runSeconds(40);
+        assertThat(cluster.runsStarted).isEqualTo(started);
+
+        cluster.hasBacklog = false;
+        cluster.cores.replaceAll((_, cores) -> cores / 4);
+        runSeconds(5);
+        assertThat(cluster.runsStarted).isEqualTo(started + 1);
+        assertCopiesApart(NodeSpec::machine);
+    }
+
+    @Test
+    void aBacklogThatNeverEndsKeepsNoGroupWithoutAStandby() {
+        addMachines(24, 1, 1);
+        createSixGroups();
+        runSeconds(90);
+        cluster.hasBacklog = true;
+        cluster.alive.remove(aStandbysWorker());
+        runSeconds(65);
+        assertThat(cluster.groups())
+                .allMatch(group -> group.runs(RunHealth::isReady).size() >= 2);
+    }
+
+    private WorkerId aStandbysWorker() {
+        Set<WorkerId> holding = cluster.holders().stream()
+                .flatMap(run -> run.workers().stream())
+                .collect(Collectors.toSet());
+        return atWork().stream()
+                .filter(worker -> !holding.contains(worker))
+                .findFirst()
+                .orElseThrow();
     }
 
     @Test
