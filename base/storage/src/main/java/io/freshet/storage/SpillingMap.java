@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * on the heap has only the changes since its last spill.
  */
 public final class SpillingMap implements RowMap {
+    /** The length of a value that isn't there. */
+    public static final int ABSENT = -1;
+
     /** Reserving moves the entries that are there, so it is only for a map that has few, and will have many times more. */
     private static final int MOST_MOVED_ENTRIES = 100_000;
 
@@ -173,10 +176,15 @@ public final class SpillingMap implements RowMap {
 
     /** Puts or removes an entry whose present value the caller knows, which saves looking for it on disk. */
     public void replace(Slice key, @Nullable Slice present, @Nullable Slice value) {
+        replace(key, lengthOf(present), value);
+    }
+
+    /** The same, for a caller that knows only how long the present value is, or that it is {@link #ABSENT}. */
+    public void replace(Slice key, int presentLength, @Nullable Slice value) {
         if (lower != null) {
             Check.that(lower.floor == 0 || key.place() >= lower.floor, "a map was written where it had been drained");
-            count(lower, key, present, -1);
-            count(lower, key, value, 1);
+            count(lower, key, presentLength, -1);
+            count(lower, key, lengthOf(value), 1);
         }
         overwrite(key, value);
     }
@@ -260,7 +268,7 @@ public final class SpillingMap implements RowMap {
         }
         long end = pageEnd(place);
         scan(place, end, (key, value) -> {
-            count(below, key, value, -1);
+            count(below, key, value.length(), -1);
             visitor.visit(key, value);
         });
         below.floor = end;
@@ -432,10 +440,14 @@ public final class SpillingMap implements RowMap {
         }
     }
 
-    private static void count(Lower totals, Slice key, @Nullable Slice value, int sign) {
-        if (value != null) {
+    private static int lengthOf(@Nullable Slice value) {
+        return value == null ? ABSENT : value.length();
+    }
+
+    private static void count(Lower totals, Slice key, int valueLength, int sign) {
+        if (valueLength != ABSENT) {
             totals.size += sign;
-            totals.byteSize += sign * ((long) key.length() + value.length());
+            totals.byteSize += sign * ((long) key.length() + valueLength);
         }
     }
 

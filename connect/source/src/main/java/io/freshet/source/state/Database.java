@@ -313,8 +313,7 @@ public final class Database implements MapOwner {
             if (start == null) {
                 overlay.write(change.key(), change.oldRow() != null, change.newRow());
             } else {
-                overlay.writeFirst(change.key(), change.oldRow() != null, change.newRow());
-                overlay.index(change.key(), change.oldRow(), change.newRow());
+                overlay.stage(change.key(), change.oldRow(), change.newRow());
             }
         }
         tables.values().forEach(Table::catchUpOnMerging);
@@ -326,6 +325,9 @@ public final class Database implements MapOwner {
         Table table = tables.get(tableId);
         if (isOwn && first.start() != null && table != null) {
             table.indexes().forEach(index -> overlay.indexes.add(ColumnIndex.ofNoRows(index.column())));
+        }
+        if (first.start() != null && !hidesTable && table != null && table.hasSpilled() && !table.hasIndex()) {
+            overlay.replaced = new ReplacedLengths();
         }
         return overlay;
     }

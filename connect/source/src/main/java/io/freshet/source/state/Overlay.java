@@ -23,6 +23,10 @@ public final class Overlay {
     /** Of a staged transaction's rows that come to a value, by an insert or a change. */
     final List<ColumnIndex> indexes = new ArrayList<>(0);
 
+    /** Null unless it is kept from the first change on. */
+    @Nullable
+    ReplacedLengths replaced;
+
     private final boolean hidesTable;
     private long addedRows;
 
@@ -130,8 +134,12 @@ public final class Overlay {
         }
     }
 
-    /** Adds a key's only change to the {@link #indexes}. */
-    void index(Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
+    /** Stages a key's only change. */
+    void stage(Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
+        writeFirst(key, oldRow != null, newRow);
+        if (replaced != null && oldRow != null) {
+            replaced.add(key, oldRow);
+        }
         for (int i = 0; newRow != null && i < indexes.size(); i++) {
             indexes.get(i).addIfMoved(key, oldRow, newRow);
         }
@@ -140,6 +148,9 @@ public final class Overlay {
     void forEachMap(Consumer<SpillingMap> visitor) {
         visitor.accept(entries);
         indexes.forEach(index -> visitor.accept(index.nodes()));
+        if (replaced != null) {
+            visitor.accept(replaced.map());
+        }
     }
 
     /** Sets or deletes the row under a key, which did or did not have one until now. */

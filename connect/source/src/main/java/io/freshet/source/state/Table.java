@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,9 @@ public final class Table implements MapOwner {
     private final List<SpillingMap> unmerged = new ArrayList<>(0);
     /** Those of them that are known to replace no row. */
     private final Set<SpillingMap> ofNewRows = new HashSet<>();
+
+    /** For some of the others. */
+    private final Map<SpillingMap, ReplacedLengths> replaced = new HashMap<>(0);
 
     /** How far those have been merged that are under way. */
     private final Map<SpillingMap, Long> mergedUpTo = new HashMap<>(0);
@@ -127,6 +131,7 @@ public final class Table implements MapOwner {
             visitor.accept(layer);
             indexesOf(layer).forEach(index -> visitor.accept(index.nodes()));
         }
+        unmerged.stream().map(replaced::get).filter(Objects::nonNull).forEach(lengths -> visitor.accept(lengths.map()));
         indexes.forEach(index -> visitor.accept(index.nodes()));
         ranges.forEach(index -> visitor.accept(index.tree().nodes()));
     }
@@ -295,19 +300,34 @@ public final class Table implements MapOwner {
     private void mergePage(SpillingMap layer) {
         List<SpillingMap> older = unmerged.subList(0, unmerged.indexOf(layer));
         long from = mergedUpTo.getOrDefault(layer, 0L);
-        Function<Slice, @Nullable Slice> present =
-                ofNewRows.contains(layer) ? _ -> null : replacedInPageOf(layer, from);
-        long end = layer.drainPage(
-                from,
-                (key, value) -> writeBase(
-                        key, removeFrom(older, key) ? base.get(key) : present.apply(key), Overlay.rowOf(value)));
+        RowMapView.Visitor overBase = mergerOfPage(layer, from);
+        long end = layer.drainPage(from, (key, value) -> {
+            if (removeFrom(older, key)) {
+                writeBase(key, base.get(key), Overlay.rowOf(value));
+            } else {
+                overBase.visit(key, value);
+            }
+        });
         mergedUpTo.put(layer, end);
         if (end == RowMapView.END) {
             unmerged.remove(layer);
             ofNewRows.remove(layer);
+            replaced.remove(layer);
             layerIndexes.remove(layer);
             mergedUpTo.remove(layer);
         }
+    }
+
+    /** For the entries whose keys no older layer has, so that the base has just the rows that they replaced. */
+    private RowMapView.Visitor mergerOfPage(SpillingMap layer, long from) {
+        ReplacedLengths known = replaced.get(layer);
+        if (known != null && !hasIndex()) {
+            ToIntFunction<Slice> lengths = known.finder(from, layer.pageEnd(from));
+            return (key, value) -> base.replace(key, lengths.applyAsInt(key), Overlay.rowOf(value));
+        }
+        Function<Slice, @Nullable Slice> present =
+                ofNewRows.contains(layer) ? _ -> null : replacedInPageOf(layer, from);
+        return (key, value) -> writeBase(key, present.apply(key), Overlay.rowOf(value));
     }
 
     private static boolean removeFrom(List<SpillingMap> layers, Slice key) {
@@ -346,7 +366,11 @@ public final class Table implements MapOwner {
 
     /** Whether a new row needs nothing but to be added to the {@link #base}. */
     boolean takesFiller() {
-        return unmerged.isEmpty() && indexes.isEmpty() && ranges.isEmpty() && !purged;
+        return unmerged.isEmpty() && !hasIndex() && !purged;
+    }
+
+    boolean hasIndex() {
+        return !indexes.isEmpty() || !ranges.isEmpty();
     }
 
     /** Counts the rows that a filler of the base has added. */
@@ -365,6 +389,7 @@ public final class Table implements MapOwner {
         base.stay();
         unmerged.clear();
         ofNewRows.clear();
+        replaced.clear();
         layerIndexes.clear();
         unmerged.addAll(newUnmerged);
         mergedUpTo.clear();
@@ -387,6 +412,8 @@ public final class Table implements MapOwner {
             layerIndexes.put(overlay.entries, overlay.indexes);
             if (overlay.onlyInserts()) {
                 ofNewRows.add(overlay.entries);
+            } else if (overlay.replaced != null) {
+                replaced.put(overlay.entries, overlay.replaced);
             }
             rowCount += overlay.addedRows();
         }

@@ -6,9 +6,14 @@ import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.Padding;
+import io.freshet.sim.SimClusters;
+import io.freshet.sim.Simulation;
 import io.freshet.source.log.LogEntry;
+import io.freshet.storage.Storage;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
@@ -70,6 +75,43 @@ class LayersTest {
         assertThat(table.base().size()).isEqualTo(rows.size());
         assertThat(IntStream.range(0, KEYS).filter(id -> !isRight(id))).isEmpty();
         checkIndex(table.indexes().getFirst());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void aTableInFilesKeepsItsSizeByTheLengthsOfTheReplacedRows(int seed) {
+        Random random = new Random(seed);
+        Simulation sim =
+                new Simulation(seed, SimClusters.of(List.of(), 1, 1, 1).withSetting("storage.memory_bytes", 20_000));
+        var _ = new Storage(sim.tool("replica")).watch(table);
+        IntStream.range(-1, KEYS / 2).forEach(id -> write(id, row(id, 0)));
+        for (int round = 0; round < 30; round++) {
+            Overlay overlay = new Overlay(false);
+            overlay.replaced = new ReplacedLengths();
+            for (int id :
+                    random.ints(1 << random.nextInt(4, 13), 0, KEYS).distinct().toArray()) {
+                Slice old = rows.get(id);
+                Slice row = old != null && random.nextBoolean() ? null : row(id, 1 << random.nextInt(30));
+                overlay.stage(key(id), old, row);
+                rows.compute(id, (_, _) -> row);
+            }
+            table.publish(overlay);
+            sim.runFor(Duration.ofMillis(random.nextInt(1000)));
+            for (int page = random.nextInt(5); page > 0; page--) {
+                var _ = table.tidy();
+                int id = random.nextInt(KEYS);
+                write(id, row(id, 1 << random.nextInt(30)));
+            }
+        }
+        while (table.tidy()) {
+            assertThat(table.hasSpilled()).isTrue();
+        }
+        assertThat(IntStream.range(0, KEYS).filter(id -> !isRight(id))).isEmpty();
+        assertThat(table.base().size()).isEqualTo(rows.size());
+        assertThat(table.base().byteSize())
+                .isEqualTo(rows.entrySet().stream()
+                        .mapToLong(row -> key(row.getKey()).length() + row.getValue().length())
+                        .sum());
     }
 
     private void checkIndex(ColumnIndex index) {
