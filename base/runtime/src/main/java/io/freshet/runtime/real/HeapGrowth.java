@@ -2,8 +2,13 @@ package io.freshet.runtime.real;
 
 /** How fast the old generation is growing, and so how much free room the heap needs if no pause is to enlarge it. */
 final class HeapGrowth {
-    /** It covers the time until the next marking has ended, and what the mixed collections after that copy. */
-    private static final double SECONDS_OF_ROOM = 3;
+    /** It covers the time until the next marking has ended. */
+    private static final double SECONDS_OF_ROOM = 2;
+
+    private static final long LEAST_GROWTH_BYTES = 24 << 20;
+
+    /** The most of the old generation that G1 takes into one mixed collection. */
+    private static final int SHARE_COPIED_AT_ONCE = 10;
 
     private static final double AVERAGED_NANOS = 1e9;
 
@@ -11,7 +16,7 @@ final class HeapGrowth {
     private static final double FORGETTING_NANOS = 7e9;
 
     private static final int SHARE_OF_PLAN = 6;
-    private static final long MOST_ROOM_BYTES = 1L << 30;
+    private static final long MOST_ROOM_BYTES = 768 << 20;
 
     private final long plannedBytes;
     private final long youngBytes;
@@ -41,10 +46,10 @@ final class HeapGrowth {
 
     /** What should be free beside the young generation. It is 0 if so little is needed that the launcher's options will do. */
     long roomBytes() {
-        long most =
-                Math.min(Math.min(MOST_ROOM_BYTES, plannedBytes / SHARE_OF_PLAN), plannedBytes - oldBytes - youngBytes);
-        long room = Math.min(most, (long) (SECONDS_OF_ROOM * peakBytesASecond));
-        return room < youngBytes / 2 ? 0 : room;
+        long growth = (long) (SECONDS_OF_ROOM * peakBytesASecond);
+        long most = Math.min(MOST_ROOM_BYTES, plannedBytes / SHARE_OF_PLAN);
+        long withinPlan = Math.clamp(plannedBytes - oldBytes - youngBytes, 0, most);
+        return growth < LEAST_GROWTH_BYTES ? 0 : Math.min(withinPlan, growth + oldBytes / SHARE_COPIED_AT_ONCE);
     }
 
     /** The part of the heap that is free with that room, in percent. */

@@ -23,7 +23,7 @@ class HeapGrowthTest {
     @Test
     void roomFollowsTheGrowthAndGoesSomeTimeAfterIt() {
         assertThat(roomAfter(60, 5)).isZero();
-        assertThat(roomAfter(5, 100)).isBetween(280L, 300L);
+        assertThat(roomAfter(5, 100)).isBetween(270L, 280L);
         assertThat(roomAfter(3, 0)).isGreaterThan(150);
         assertThat(roomAfter(20, 0)).isZero();
         assertThat(growth.freePercent()).isZero();
