@@ -13,7 +13,7 @@ final class FileSet {
     /** With more files than this, the smallest are merged whatever their sizes. */
     private static final int MANY_FILES = 12;
 
-    /** Everything is merged once one entry in so many takes back another. */
+    /** Everything is merged once one entry in so many takes back another. Amid big steps that would happen again and again, so it waits. */
     private static final int ENTRIES_PER_RETRACTION = 6;
 
     private final HeapStore memory;
@@ -71,9 +71,7 @@ final class FileSet {
         }
         List<CachedFile> idle = new ArrayList<>(files);
         idle.removeAll(merging);
-        boolean everything = merging.isEmpty()
-                && (wantsOne
-                        || sum(files, each -> each.file().size().retractions()) * ENTRIES_PER_RETRACTION > entries());
+        boolean everything = merging.isEmpty() && (wantsOne || (!spiller.expectsMoreBulk() && hasManyRetractions()));
         long left = sum(idle, CachedFile::bytes);
         for (int first = 0; first + 1 < idle.size(); left -= idle.get(first++).bytes()) {
             long biggest = idle.get(first).bytes();
@@ -83,6 +81,10 @@ final class FileSet {
             }
         }
         return List.of();
+    }
+
+    private boolean hasManyRetractions() {
+        return sum(files, each -> each.file().size().retractions()) * ENTRIES_PER_RETRACTION > entries();
     }
 
     void startMerging(List<CachedFile> sources) {

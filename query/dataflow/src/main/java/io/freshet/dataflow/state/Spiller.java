@@ -37,6 +37,9 @@ final class Spiller {
     /** Other groups take the same transaction, and may need the cores for a few seconds more. */
     private static final int STEPS_AFTER_A_BURST = 100;
 
+    /** A shadow's big steps follow each other within this time. */
+    private static final long BULK_PAUSE_NANOS = 2_000_000_000L;
+
     /** A merge starts beside another only if it is so many times smaller. Small ones then never wait for a big one. */
     private static final int MERGE_RATIO = 4;
 
@@ -93,6 +96,7 @@ final class Spiller {
     private boolean wasLoaded;
 
     private int burstSteps;
+    private long bulkAt;
     private boolean untidy;
     private boolean hasRehashed;
     private int calls;
@@ -176,6 +180,12 @@ final class Spiller {
     /** The step takes several passes. Moving state would lengthen it, so while there is room that is put off, as in a fill. */
     void expectBurst() {
         burstSteps = filling ? 0 : STEPS_AFTER_A_BURST;
+        bulkAt = now;
+    }
+
+    /** Unlike the burst, this ends even if no step follows. */
+    boolean expectsMoreBulk() {
+        return isInBurst() && now - bulkAt < BULK_PAUSE_NANOS;
     }
 
     void noteLoaded() {

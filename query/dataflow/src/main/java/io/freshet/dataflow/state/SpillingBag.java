@@ -20,6 +20,9 @@ final class SpillingBag implements RankedBag, Tape.Part {
     /** Less than this isn't worth a file and a thread. */
     private static final int LEAST_WASTE = Sizes.of(10_000, 4);
 
+    /** Amid big steps, searches may lose so many times what a merge of everything costs, since the next pass would undo its gain. */
+    private static final int WASTE_AMID_BULK = 4;
+
     private final HeapStore store;
     private final Spiller spiller;
     private final BagKind kind;
@@ -272,7 +275,8 @@ final class SpillingBag implements RankedBag, Tape.Part {
     }
 
     private boolean isWasteful() {
-        return waste.entries() > LEAST_WASTE && waste.entries() > files.entries();
+        long mergedEntries = files.entries() * (spiller.expectsMoreBulk() ? WASTE_AMID_BULK : 1);
+        return waste.entries() > LEAST_WASTE && waste.entries() > mergedEntries;
     }
 
     private long countBefore(ByteArrayList key) {

@@ -7,10 +7,12 @@ import io.freshet.core.storage.ScratchFile;
 import io.freshet.sim.SimScratchFile;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +49,31 @@ class SpillingBagTest {
         assertThat(disk.filesOpen()).isLessThan(40);
         store.close();
         assertThat(disk.filesOpen()).isZero();
+    }
+
+    @Test
+    void whatBigStepsTakeBackIsMergedAwayOnceTheyHaveEnded() {
+        disk.setTick(Duration.ZERO);
+        store = StateStore.spillingTo(disk.overflow(200_000, 1 << 30));
+        bag = store.rankedBag();
+        int rows = 300_000;
+        IntStream.range(0, rows).forEach(row -> bag.add(RankSearch.startOf(row), 1));
+        store.stepEnded();
+        passes(1000);
+        long filled = store.diskBytes();
+
+        store.expectBurst();
+        IntStream.range(0, rows / 2).forEach(row -> bag.add(RankSearch.startOf(row), -1));
+        passes(1000);
+        assertThat(store.diskBytes()).isGreaterThan(filled);
+
+        disk.advance(Duration.ofSeconds(3));
+        passes(1000);
+        assertThat(store.diskBytes()).isLessThan(filled * 3 / 4);
+    }
+
+    private void passes(int count) {
+        IntStream.range(0, count).forEach(_ -> store.relieveBetweenPasses());
     }
 
     @Test
