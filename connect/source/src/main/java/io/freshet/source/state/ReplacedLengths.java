@@ -32,7 +32,9 @@ final class ReplacedLengths {
                 new TableView(List.of(byKey)).finder(from, to, byKey.size(), byKey.byteSize());
         return key -> {
             Slice found = finder.apply(key);
-            return found == null ? SpillingMap.ABSENT : ByteBuffer.wrap(found.data()).getInt(found.offset());
+            return found == null
+                    ? SpillingMap.ABSENT
+                    : ByteBuffer.wrap(found.data()).getInt(found.offset());
         };
     }
 }

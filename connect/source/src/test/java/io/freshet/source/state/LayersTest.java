@@ -110,7 +110,8 @@ class LayersTest {
         assertThat(table.base().size()).isEqualTo(rows.size());
         assertThat(table.base().byteSize())
                 .isEqualTo(rows.entrySet().stream()
-                        .mapToLong(row -> key(row.getKey()).length() + row.getValue().length())
+                        .mapToLong(row ->
+                                key(row.getKey()).length() + row.getValue().length())
                         .sum());
     }
 
