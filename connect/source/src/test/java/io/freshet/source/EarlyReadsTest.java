@@ -84,7 +84,7 @@ class EarlyReadsTest {
         for (int i = 0; i < pipelines; i++) {
             List<List<Operation.Change>> commits = new ArrayList<>();
             while (commits.size() < length) {
-                long id = 1 + random.nextInt(mostId);
+                long id = 1L + random.nextInt(mostId);
                 String kind = kinds.get((int) (id + shift) % kinds.size());
                 commits.add(List.of(change(kind, id)));
                 switch (kind) {
