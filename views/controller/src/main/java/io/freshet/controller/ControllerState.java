@@ -325,7 +325,7 @@ final class ControllerState {
                 .iterator();
         Checkpoint rest = Checkpoint.of(Image.CODEC.encode(new Image.V2(
                 catalog.version(),
-                new MomentLog.Image(List.of(), log.furthest()),
+                new MomentLog.Image(List.of(), log.furthest(), log.leaps()),
                 placement,
                 membership,
                 receipts.image(),
@@ -369,7 +369,8 @@ final class ControllerState {
     private void restore(List<CatalogEntry> entries, List<Moment> logged, Image.V2 image) {
         catalog = Catalog.of(new Catalog.Snapshot(image.catalogVersion(), entries));
         logged.addAll(image.moments().entries());
-        moments = new MomentLog(new MomentLog.Image(logged, image.moments().furthest()));
+        moments = new MomentLog(new MomentLog.Image(
+                logged, image.moments().furthest(), image.moments().leaps()));
         moments.nameFromNowOn(catalog.namesVersion());
         placement = image.placement();
         receipts = new CatalogReceipts(image.receipts());

@@ -167,6 +167,24 @@ class ClockSimulationTest {
     }
 
     @Test
+    void aMinFrontierWaitsForNowThoughFrontiersAreAheadOfIt() {
+        restartVoters(SimNode::losePower, everyNode, ofDays(1));
+        String future = sql.run("TABLE overdue; SHOW freshet.frontier");
+        leap(everyNode, ofDays(-1), ofSeconds(10));
+        String ahead = sql.run("TABLE overdue; SHOW freshet.frontier");
+        sql.run("INSERT INTO a.loads VALUES (now() + interval '4 seconds')");
+        String read = "SET freshet.min_frontier = '%s'; TABLE overdue";
+        SqlClient client = SqlClient.patient(sim, sql, "gateway-1");
+
+        // Frontiers that were shown are reflected, and are not taken for times to come.
+        assertThat(client.run(read.formatted(future)).value()).isEqualTo("0");
+        assertThat(client.run(read.formatted(ahead)).value()).isEqualTo("0");
+        assertThat(client.run(read.formatted("time:" + (trueTime() + 5_000_000)))
+                        .value())
+                .isEqualTo("1");
+    }
+
+    @Test
     void aSubscriberResumesThroughTheFuture() {
         restartVoters(SimNode::losePower, everyNode, ofDays(1));
         String frontier = sql.run("SELECT * FROM overdue; SHOW freshet.frontier");

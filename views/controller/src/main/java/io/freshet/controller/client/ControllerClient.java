@@ -303,7 +303,12 @@ public final class ControllerClient {
         futureTime.refuse(view, shown);
     }
 
-    /** The same for one of a series of updates. */
+    /** The entry {@code time} from which frontiers reflect this one of a client's, or nothing while that can't be told. */
+    public OptionalLong positionOfTime(long micros) {
+        return futureTime.positionOf(micros);
+    }
+
+    /** Like {@link #refuseFutureTime}, for one of a series of updates. */
     public void refuseFutureUpdate(ViewDef view, Moment shown) {
         futureTime.refuseInStream(view, shown);
     }

@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps readers from rows whose now() is yet to come. Wrong clocks leave it there until a while after they are put right. */
 final class FutureTime {
@@ -20,6 +21,7 @@ final class FutureTime {
     private volatile Supplier<OptionalLong> present;
 
     private volatile boolean wentBack;
+    private volatile Watch.TimeCheck.@Nullable Behind behind;
 
     FutureTime(Env env) {
         this.env = env;
@@ -29,9 +31,15 @@ final class FutureTime {
     void heard(Watch.TimeCheck check) {
         switch (check) {
             case Watch.TimeCheck.Unsure _ -> {}
-            case Watch.TimeCheck.NotAhead _ -> present = OptionalLong::empty;
+            case Watch.TimeCheck.NotAhead _ -> {
+                present = OptionalLong::empty;
+                behind = null;
+            }
             case Watch.TimeCheck.Ahead(long clocksMicros) -> follow(clocksMicros, false);
-            case Watch.TimeCheck.WentBack(long clocksMicros) -> follow(clocksMicros, true);
+            case Watch.TimeCheck.WentBack back -> {
+                follow(back.clocksMicros(), true);
+                behind = back.behind();
+            }
         }
     }
 
@@ -39,6 +47,14 @@ final class FutureTime {
         long offset = clocksMicros - env.nanoTime() / 1000;
         wentBack = timeWentBack;
         present = () -> OptionalLong.of(offset + env.nanoTime() / 1000);
+    }
+
+    OptionalLong positionOf(long micros) {
+        Watch.TimeCheck.Behind known = behind;
+        if (known == null || !known.leaps().passOver(micros)) {
+            return OptionalLong.of(micros);
+        }
+        return known.nowMicros() < micros ? OptionalLong.empty() : OptionalLong.of(known.position());
     }
 
     /** Once time has gone back, a stream that resumes must get through the future to reach the steps that undo it. */

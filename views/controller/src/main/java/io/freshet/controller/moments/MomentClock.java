@@ -1,5 +1,6 @@
 package io.freshet.controller.moments;
 
+import io.freshet.controller.protocol.Leaps;
 import io.freshet.controller.protocol.Watch;
 import java.time.Instant;
 import java.util.OptionalLong;
@@ -94,7 +95,15 @@ public final class MomentClock {
         if (aheadMicros.getAsLong() > LEAP_MICROS) {
             return new Watch.TimeCheck.Ahead(clocksMicros);
         }
-        return hasGoneBack() ? new Watch.TimeCheck.WentBack(clocksMicros) : new Watch.TimeCheck.NotAhead();
+        return hasGoneBack() ? new Watch.TimeCheck.WentBack(clocksMicros, behind()) : new Watch.TimeCheck.NotAhead();
+    }
+
+    private Watch.TimeCheck.@Nullable Behind behind() {
+        Leaps leaps = log.leaps();
+        // Until the step back has been logged, the last moment has the time that is to be undone.
+        return leaps == null
+                ? null
+                : new Watch.TimeCheck.Behind(Math.min(timeMicros, log.timeMicros()), log.timePosition(), leaps);
     }
 
     /** What stands for the last reading in a frontier. */

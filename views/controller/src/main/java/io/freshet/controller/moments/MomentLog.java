@@ -1,13 +1,17 @@
 package io.freshet.controller.moments;
 
+import io.freshet.controller.protocol.Leaps;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
+import io.freshet.core.codec.Since;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +29,10 @@ public final class MomentLog {
     private static final int STRETCH = 256;
 
     /** The log as a checkpoint holds it. */
-    public record Image(List<Moment> entries, List<Moment> furthest) {}
+    public record Image(
+            List<Moment> entries,
+            List<Moment> furthest,
+            @Since(Leaps.SINCE) @Nullable Leaps leaps) {}
 
     private final List<Moment> entries = new ArrayList<>();
     /** For each set of sources that an entry had, the furthest such entry. It outlives the trimmed log. */
@@ -33,6 +40,7 @@ public final class MomentLog {
 
     private Frontier heads = Frontier.EMPTY;
 
+    private Leaps leaps = Leaps.NONE;
     private long namesVersion;
     private long keptPositions;
 
@@ -42,10 +50,17 @@ public final class MomentLog {
         entries.addAll(image.entries());
         keptPositions = entries.stream().mapToLong(MomentLog::positions).sum();
         image.furthest().forEach(this::track);
+        leaps = Objects.requireNonNullElse(image.leaps(), Leaps.NONE);
     }
 
     public Image image() {
-        return new Image(List.copyOf(entries), List.copyOf(furthest.values()));
+        return new Image(List.copyOf(entries), List.copyOf(furthest.values()), leaps());
+    }
+
+    /** Null until the cluster's version has them. */
+    @Nullable
+    Leaps leaps() {
+        return ClusterVersion.spoken() >= Leaps.SINCE ? leaps : null;
     }
 
     /** Whether {@code entry} is the next step of a view that stands at {@code last}. */
@@ -81,12 +96,16 @@ public final class MomentLog {
     /** Adds a real moment, from which time starts again. No view may have read the time before it. */
     public Moment startTimeAgain(Frontier frontier, long timeMicros, long tickMicros) {
         forget(Frontier.TIME);
+        leaps = Leaps.NONE;
         return add(frontier, timeMicros, tickMicros);
     }
 
     private Moment add(Frontier frontier, long timeMicros, long tickMicros) {
         Moment entry =
                 new Moment(lastSeq() + 1, timeMicros, tickMicros, frontier, namesVersion == 0 ? null : namesVersion);
+        if (frontier.has(Frontier.TIME)) {
+            leaps = leaps.after(timePosition(), frontier.position(Frontier.TIME));
+        }
         entries.add(entry);
         keptPositions += positions(entry);
         track(entry);

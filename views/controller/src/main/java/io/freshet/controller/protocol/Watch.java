@@ -4,6 +4,7 @@ import io.freshet.catalog.CatalogDelta;
 import io.freshet.consensus.Bookmark;
 import io.freshet.core.Frontier;
 import io.freshet.core.codec.Codec;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.net.Protocol;
@@ -104,7 +105,12 @@ public final class Watch {
 
         /** It has gone back to the clocks, which show this. Only views that have yet to get there are ahead. */
         @Tag(4)
-        record WentBack(long clocksMicros) implements TimeCheck {}
+        record WentBack(
+                long clocksMicros,
+                @Since(Leaps.SINCE) @Nullable Behind behind) implements TimeCheck {}
+
+        /** The latest moment's now(), and what stands for that in its frontier. */
+        record Behind(long nowMicros, long position, Leaps leaps) {}
     }
 
     /** Every group, with those that speak for a view after those that don't. Sent when any of it changes. */
