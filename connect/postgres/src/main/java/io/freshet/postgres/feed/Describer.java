@@ -43,6 +43,8 @@ final class Describer {
     private TableMapping ledger;
     private volatile Map<Long, Followed> byId = Map.of();
 
+    private volatile Set<Long> detaching = Set.of();
+
     /** The leaves that can have no {@link SpanningWrites}. */
     private volatile Set<Long> spared;
 
@@ -97,6 +99,11 @@ final class Describer {
         return spared.containsAll(leaves);
     }
 
+    /** Whether a copy of these leaves must wait until a detachment has ended. Any thread may ask. */
+    boolean holdsBack(List<Long> leaves) {
+        return leaves.stream().anyMatch(detaching::contains);
+    }
+
     /** Capture may have changed from when tables can be read. */
     @SuppressWarnings("ReferenceEquality") // This is asked for every batch, and the array is seldom a new one.
     void adopt(Origin logged) {
@@ -149,6 +156,7 @@ final class Describer {
             SpanningWrites.mayHaveMissed(ledger)
                     .forEach(table -> doubts.put(table.id(), "an earlier release may have missed writes to it"));
         }
+        detaching = SpanningWrites.detachingIn(layout);
         spared = SpanningWrites.sparedIn(layout, ledger.layout(), spared);
         Map<Long, Layout.Table> present =
                 layout.tables().stream().collect(Collectors.toMap(Layout.Table::oid, table -> table));

@@ -122,10 +122,10 @@ final class Follower implements AutoCloseable {
     /** See {@link Connection#outlastWriters}. Any thread may ask. */
     boolean outlastWriters(long request, Part part) {
         List<Long> leaves = part.segments().stream().map(Part.Segment::id).toList();
-        boolean waits =
-                leaves.isEmpty() || !Check.notNull(describer, "the describer").spares(leaves);
+        Describer described = Check.notNull(describer, "the describer");
+        boolean waits = leaves.isEmpty() || !described.spares(leaves);
         if (waits) {
-            writers.outlast(request, leaves);
+            writers.outlast(request, leaves, () -> described.holdsBack(leaves));
         }
         return waits;
     }

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -60,6 +61,7 @@ final class OpenWriters implements AutoCloseable {
     private static final class Wait {
         final long request;
         final List<Long> leaves;
+        final BooleanSupplier isHeldBack;
 
         /** The first id that was given after it was asked for; 0 until that is known. */
         long nextId;
@@ -71,7 +73,8 @@ final class OpenWriters implements AutoCloseable {
         /** Where the primary stood once there were none, or 0. */
         long endedOnPrimary;
 
-        Wait(long request, List<Long> leaves) {
+        Wait(long request, List<Long> leaves, BooleanSupplier isHeldBack) {
+            this.isHeldBack = isHeldBack;
             this.request = request;
             this.leaves = leaves;
         }
@@ -94,6 +97,7 @@ final class OpenWriters implements AutoCloseable {
     private final Thread thread;
 
     // These belong to that thread.
+    private final List<Wait> held = new ArrayList<>();
     private final List<Wait> waits = new ArrayList<>();
     private @Nullable Visit decoded;
     private @Nullable Visit primary;
@@ -109,9 +113,13 @@ final class OpenWriters implements AutoCloseable {
                 .start(this::serve);
     }
 
-    /** Never blocks. The decoded server must have shown the DDL by now. */
-    void outlast(long request, List<Long> leaves) {
-        asked.add(new Wait(request, leaves));
+    /**
+     * Never blocks. The decoded server must have shown the DDL by now.
+     *
+     * @param isHeldBack whether a detachment has yet to end, before which it is no use to look for writers
+     */
+    void outlast(long request, List<Long> leaves, BooleanSupplier isHeldBack) {
+        asked.add(new Wait(request, leaves, isHeldBack));
     }
 
     @Override
@@ -124,16 +132,37 @@ final class OpenWriters implements AutoCloseable {
             for (Duration pause = FIRST_PAUSE;
                     ;
                     pause = Collections.min(List.of(pause.multipliedBy(2), LONGEST_PAUSE))) {
-                Wait next = waits.isEmpty() ? asked.take() : asked.poll(pause.toNanos(), TimeUnit.NANOSECONDS);
+                Wait next = waits.isEmpty() && held.isEmpty()
+                        ? asked.take()
+                        : asked.poll(pause.toNanos(), TimeUnit.NANOSECONDS);
                 if (next != null) {
-                    waits.add(next);
-                    asked.drainTo(waits);
+                    for (Wait wait = next; wait != null; wait = asked.poll()) {
+                        admit(wait);
+                    }
                     pause = FIRST_PAUSE;
                 }
-                look();
+                List<Wait> released = held.stream()
+                        .filter(wait -> !wait.isHeldBack.getAsBoolean())
+                        .toList();
+                held.removeAll(released);
+                waits.addAll(released);
+                if (!waits.isEmpty()) {
+                    look();
+                }
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    private void admit(Wait wait) {
+        held.add(wait);
+        if (wait.isHeldBack.getAsBoolean()) {
+            answers.accept(
+                    new Observation.Refused(
+                            wait.request,
+                            Observation.Refused.Cause.BUSY,
+                            "a partition is being detached. If that was interrupted, run ALTER TABLE ... DETACH PARTITION ... FINALIZE"));
         }
     }
 

@@ -23,6 +23,15 @@ final class SpanningWrites {
                 .collect(Collectors.toSet());
     }
 
+    /** The leaves whose copies could be sent another table's changes, or lack their own, however long they waited for writers. */
+    static Set<Long> detachingIn(Layout layout) {
+        return layout.tables().stream()
+                .flatMap(table -> table.leaves().stream())
+                .filter(Layout.Leaf::isBesideADetachment)
+                .map(Layout.Leaf::oid)
+                .collect(Collectors.toSet());
+    }
+
     /**
      * The leaves that can have none, so that their copies need not wait. A new file, or joining a table, locks all writers out.
      *
@@ -40,12 +49,11 @@ final class SpanningWrites {
             Set<String> entries = old.entries();
             for (Layout.Leaf leaf : table.leaves()) {
                 Layout.Leaf was = leaves.get(leaf.oid());
-                if (was == null
+                boolean isUnchanged = was != null && was.stamp().equals(leaf.stamp());
+                boolean lockedOut = was == null
                         ? entries.containsAll(leaf.entries())
-                        : was.stamp().equals(leaf.stamp())
-                                && (spared.contains(leaf.oid())
-                                        || was.storage().file()
-                                                != leaf.storage().file())) {
+                        : isUnchanged && was.storage().file() != leaf.storage().file();
+                if ((isUnchanged && spared.contains(leaf.oid())) || (lockedOut && !leaf.isBesideADetachment())) {
                     still.add(leaf.oid());
                 }
             }

@@ -25,7 +25,8 @@ record CatalogRows(Session session) {
             SELECT c.oid, relkind, relpersistence = 'p',
                    relispartition AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid AND inhdetachpending), c.oid::regclass::text,
                    ARRAY(SELECT inhparent::text FROM pg_inherits WHERE inhrelid = c.oid AND NOT inhdetachpending ORDER BY inhseqno),
-                   (SELECT string_agg(xmin::text, ' ') FROM pg_inherits WHERE inhrelid = c.oid AND relispartition),
+                   CASE WHEN %3$b AND c.oid IN (SELECT unnest(ARRAY[inhparent, inhrelid]) FROM pg_inherits WHERE inhdetachpending) THEN '%4$s'
+                        ELSE (SELECT string_agg(xmin::text, ' ') FROM pg_inherits WHERE inhrelid = c.oid AND relispartition) END,
                    (SELECT s.oid || ' ' || s.xmin || ' ' || d.xmin FROM pg_publication_namespace s, pg_depend d
                     WHERE pnpubid = %1$d AND pnnspid = relnamespace AND classid = 'pg_class'::regclass AND objid = c.oid
                       AND refclassid = 'pg_namespace'::regclass),
@@ -84,7 +85,7 @@ record CatalogRows(Session session) {
     /**
      * Any table of the database.
      *
-     * @param attachment the stamp of its being a partition
+     * @param attachment the stamp of its being a partition, or {@link Families#DETACHING}
      * @param inSchema the stamp of its being in a published schema, if it is
      */
     record Node(
@@ -200,7 +201,7 @@ record CatalogRows(Session session) {
 
     List<Node> nodes(Header header) throws SQLException {
         return session.all(
-                NODES.formatted(header.oid(), FIRST_USER_OID),
+                NODES.formatted(header.oid(), FIRST_USER_OID, header.viaRoot(), Families.DETACHING),
                 row -> new Node(
                         row.getLong(1),
                         row.getString(2),

@@ -16,11 +16,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Which of a database's tables a publication has, and under whose name each partition's changes come. */
 final class Families {
+    /**
+     * Marks both sides of a concurrent detachment that has yet to end, if changes come under the root's name. The server may go on
+     * sending the partition's under that name until then, so the stream accounts for the rows of neither.
+     */
+    static final String DETACHING = "detaching";
+
     private static final Pattern ENTRY = Pattern.compile(",(\\d+ \\d+)");
 
     private final Header header;
     private final Map<Long, Node> nodes = new LinkedHashMap<>();
     private final Map<Long, List<Node>> children = new HashMap<>();
+    private final Set<Long> detachingRoots;
 
     Families(Header header, List<Node> all) {
         this.header = header;
@@ -30,6 +37,10 @@ final class Families {
                     .forEach(parent -> children.computeIfAbsent(parent, _ -> new ArrayList<>())
                             .add(node));
         }
+        this.detachingRoots = all.stream()
+                .filter(node -> DETACHING.equals(node.attachment()))
+                .map(node -> ancestry(node).getLast().oid())
+                .collect(Collectors.toSet());
     }
 
     /** The tables to follow. Partitions that are published one by one make up their parent, if they are all there. */
@@ -81,12 +92,14 @@ final class Families {
     }
 
     String stampOf(Node leaf) {
-        return ancestry(leaf).stream()
+        List<Node> ancestry = ancestry(leaf);
+        return ancestry.stream()
                 .map(node -> node.attachment() + "," + node.inSchema() + ","
                         + (node.entry() == null
                                 ? null
                                 : node.entry().oid() + " " + node.entry().stamp()))
-                .collect(Collectors.joining("/"));
+                .collect(Collectors.joining(
+                        "/", detachingRoots.contains(ancestry.getLast().oid()) ? DETACHING + "/" : "", ""));
     }
 
     /** The publication's entries within a leaf's stamp, each as its oid and the transaction that wrote it. */

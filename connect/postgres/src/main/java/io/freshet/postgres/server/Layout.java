@@ -145,6 +145,11 @@ public record Layout(String stamp, List<Table> tables) {
             return Families.entriesIn(stamp);
         }
 
+        /** See {@link Families#DETACHING}. The end of that changes its stamp. */
+        public boolean isBesideADetachment() {
+            return stamp.startsWith(Families.DETACHING);
+        }
+
         /** Whether it is no partition, and only an entry of its own publishes it. */
         public boolean isListedAlone() {
             return Families.isListedAlone(stamp);

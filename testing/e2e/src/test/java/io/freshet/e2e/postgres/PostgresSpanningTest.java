@@ -197,6 +197,31 @@ class PostgresSpanningTest {
         }
     }
 
+    @Test
+    void aRowThatIsWrittenToAPartitionWhileItsDetachmentIsPendingIsNotTheTables() throws Exception {
+        try (Following source = Following.prepare(
+                        "stayer",
+                        Following.shared(1),
+                        "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id)",
+                        "CREATE TABLE old PARTITION OF t (CHECK (id >= 0 AND id < 10)) FOR VALUES FROM (0) TO (10)",
+                        "CREATE TABLE new PARTITION OF t FOR VALUES FROM (10) TO (20)",
+                        "DROP PUBLICATION freshet; CREATE PUBLICATION freshet FOR TABLE t WITH (publish_via_partition_root)");
+                Connection reader = source.connect(source.primary)) {
+            run(source.servers.createSourceOnPrimary("stayer"));
+            source.createView("stayer_v", "TABLE $.t");
+            source.write("INSERT INTO t VALUES (1), (11)");
+            source.assertSame("stayer_v", "TABLE $.t");
+            Following.rows(reader, "BEGIN; TABLE t");
+            Thread detaching =
+                    Thread.ofVirtual().start(() -> source.write("ALTER TABLE t DETACH PARTITION old CONCURRENTLY"));
+            Thread.sleep(OPEN);
+            source.write("INSERT INTO old VALUES (2)");
+            Following.rows(reader, "COMMIT");
+            detaching.join();
+            assertThat(source.read("TABLE stayer_v")).containsExactly("11");
+        }
+    }
+
     private static Case deal(Ddl ddl, boolean viaRoot, SplittableRandom random, Following source) throws SQLException {
         List<Shape> shapes = Stream.of(Shape.values())
                 .filter(shape -> shape.suits(ddl, viaRoot))
