@@ -8,12 +8,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.Driver;
 
 /** Opens sessions, and can break them all from any thread, which ends whatever blocks in them. */
 public final class Sessions implements AutoCloseable {
@@ -218,7 +216,7 @@ public final class Sessions implements AutoCloseable {
                 "socketTimeout", Long.toString(Math.min(timeout.toSeconds(), LOGIN_TIMEOUT.toSeconds())));
 
         try {
-            return Objects.requireNonNull(new Driver().connect(Urls.jdbcUrl(server), properties));
+            return Urls.connect(server, properties);
         } catch (SQLException e) {
             throw describe(e).contains(REFUSED_BY_POOLER) ? new Pooled() : e;
         }

@@ -7,8 +7,11 @@ import io.freshet.connect.api.SealedPasswords;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.runtime.config.ClusterConfig;
+import java.net.InetAddress;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.net.UnknownHostException;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +20,10 @@ import java.util.Properties;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
+import org.postgresql.Driver;
+import org.postgresql.util.PSQLState;
 
 /** Turns connection URLs into {@link ServerUrl}s, whose passwords only the cluster's secret opens. */
 public final class Urls {
@@ -73,8 +80,48 @@ public final class Urls {
                 && !parameters.getOrDefault(UrlParameter.SSLMODE.key(), "").matches("require|verify-.*")) {
             throw invalid(option, "sslnegotiation=direct needs sslmode=require, verify-ca or verify-full");
         }
+        verifyIfDistant(host, parameters);
         parameters.computeIfPresent(UrlParameter.SSLPASSWORD.key(), (_, plain) -> SealedPasswords.seal(plain, config));
         return new ServerUrl(host, Integer.parseInt(port), database, user, password, parameters);
+    }
+
+    /**
+     * libpq's default lets a man in the middle have the password and the rows. The mode is stored, so a source or sink from before this
+     * rule goes on as it was.
+     */
+    private static void verifyIfDistant(String host, Map<String, String> parameters) {
+        if (!parameters.containsKey(UrlParameter.SSLMODE.key())
+                && !"require".equals(parameters.get(UrlParameter.CHANNEL_BINDING.key()))
+                && !isOnLoopback(host)) {
+            String roots = parameters.computeIfAbsent(UrlParameter.SSLROOTCERT.key(), _ -> LibpqTls.SYSTEM);
+            parameters.put(UrlParameter.SSLMODE.key(), roots.equals(LibpqTls.SYSTEM) ? "verify-full" : "verify-ca");
+        }
+    }
+
+    private static boolean isOnLoopback(String host) {
+        try {
+            return Stream.of(InetAddress.getAllByName(host)).allMatch(InetAddress::isLoopbackAddress);
+        } catch (UnknownHostException _) {
+            return false;
+        }
+    }
+
+    /** Logs in with {@link #properties} and the caller's own. */
+    public static Connection connect(ServerUrl server, Properties properties) throws SQLException {
+        try {
+            return Objects.requireNonNull(new Driver().connect(jdbcUrl(server), properties));
+        } catch (SQLException e) {
+            boolean isOfTls = e.getCause() instanceof SSLException
+                    || PSQLState.CONNECTION_REJECTED.getState().equals(e.getSQLState());
+            if (isOfTls && LibpqTls.SYSTEM.equals(server.parameters().get(UrlParameter.SSLROOTCERT.key()))) {
+                throw new SQLException(
+                        Sessions.describe(e)
+                                + " (name its authority with sslrootcert, or do without a check with sslmode=prefer)",
+                        e.getSQLState(),
+                        e);
+            }
+            throw e;
+        }
     }
 
     private static void add(String option, String pair, Map<String, String> parameters) {
@@ -101,7 +148,7 @@ public final class Urls {
         }
     }
 
-    public static String jdbcUrl(ServerUrl server) {
+    static String jdbcUrl(ServerUrl server) {
         return "jdbc:postgresql://" + server + "/" + URLEncoder.encode(server.database(), UTF_8);
     }
 

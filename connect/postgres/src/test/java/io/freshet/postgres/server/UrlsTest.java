@@ -12,8 +12,10 @@ import io.freshet.runtime.config.ClusterConfig;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class UrlsTest {
@@ -32,6 +34,21 @@ class UrlsTest {
         assertThat(Urls.passwordOf(server, config)).isEqualTo("a/b+c@d");
         assertThatThrownBy(() -> Urls.passwordOf(server, other)).hasMessageContaining("another cluster secret");
         assertThat(Urls.passwordOf(moved.servers().getFirst(), other)).isEqualTo("a/b+c@d");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        192.0.2.1/d                         | {sslmode=verify-full, sslrootcert=system}
+        192.0.2.1/d?sslrootcert=ca.pem      | {sslmode=verify-ca, sslrootcert=ca.pem}
+        192.0.2.1/d?sslmode=prefer          | {sslmode=prefer}
+        192.0.2.1/d?channel_binding=require | {channel_binding=require}
+        127.0.0.2/d                         | {}
+        [::1]/d                             | {}
+        """)
+    void aDistantServerIsVerifiedUnlessItsUrlSaysOtherwise(String url, String parameters) {
+        assertThat(new TreeMap<>(
+                        Urls.parse("primary", "postgres://me@" + url, config).parameters()))
+                .hasToString(parameters);
     }
 
     @Test
