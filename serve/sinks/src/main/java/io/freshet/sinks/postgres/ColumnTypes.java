@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Which of PostgreSQL's types can hold a view's values. */
 final class ColumnTypes {
@@ -34,12 +35,24 @@ final class ColumnTypes {
         return scalar == null ? type.toString() : scalar + (type.isArray() ? "[]" : "");
     }
 
-    /** A type for the column that keeps all that it has and takes every value of this type, unless it is one already. */
-    static Optional<String> widened(Attribute column, SqlType type) {
+    /** Whether a key stays the same when the view changes between these two of {@link #nameOf}'s types. */
+    static boolean keepsKeys(String before, String after) {
+        List<String> both = Stream.of(before, after)
+                .map(name -> name.replaceFirst("\\(.*\\)", ""))
+                .toList();
+        return both.getFirst().equals(both.getLast()) || STRINGS.containsAll(both) || EXACT_NUMBERS.containsAll(both);
+    }
+
+    /**
+     * A type for the column that keeps all that it has and takes every value of this type, unless it is one already.
+     *
+     * @param isKey whether it must also take two spellings of one value for the same
+     */
+    static Optional<String> widened(Attribute column, SqlType type, boolean isKey) {
         String unbounded = nameOf(type.withoutModifier());
         String declared = column.declared();
         boolean isWideEnough = declared.equals(unbounded)
-                || STRINGS.contains(declared)
+                || (STRINGS.contains(declared) && (!isKey || STRINGS.contains(unbounded)))
                 || (INTEGERS.contains(unbounded)
                         && (declared.equals("numeric") || INTEGERS.indexOf(declared) > INTEGERS.indexOf(unbounded)));
         return isWideEnough ? Optional.empty() : Optional.of(unbounded);

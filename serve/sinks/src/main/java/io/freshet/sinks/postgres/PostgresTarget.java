@@ -14,6 +14,7 @@ import io.freshet.expr.function.Identifiers;
 import io.freshet.expr.value.ValueType;
 import io.freshet.plan.ColumnDef;
 import io.freshet.postgres.server.AddressWatch;
+import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Urls;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.sinks.run.Holder;
@@ -300,11 +301,20 @@ public final class PostgresTarget implements Target {
         TableSurvey survey = beginPublishing(claim);
         Digest staged = session.staging().digest(survey.table(), stagedRows);
         TargetTable table = survey.table();
+        String isWritten = session.keys().has(Digest.hashOf(survey.writtenKey()));
+        String retyped =
+                TableAdapter.of(session, table.layout(), columns).doubtfulKey().orElse(null);
+        if (retyped != null && session.connection().hasRows(session.staging().surplus(table, isWritten))) {
+            throw TargetException.refusal("its key's column " + Session.identifier(retyped)
+                    + " has another type in the view, which lacks some of its keys. Convert those by ALTER TABLE ... USING, or"
+                    + " do without their rows. Then run ALTER SINK ... ADOPT");
+        }
+        if (survey.mayBeChanged() && !isIntact(session, table.layout())) {
+            UndoneRows.keep(session, session.staging().outdated(table, isWritten));
+        }
         session.progress().run(session.progress().advance(version, claim.table().layout()));
         var _ = session.guard().install(table, TargetTable.keyNames(columns));
-        stray = session.staging()
-                .publish(survey, session.keys().has(Digest.hashOf(survey.writtenKey())), staged)
-                .orElse(null);
+        stray = session.staging().publish(survey, isWritten, staged).orElse(null);
         withholdFrontierIfUnequal(session);
         session.keys().replace(table.keyHash(), session.staging().quoted() + " t");
         session.digests().replace(table, staged, version.moment());
@@ -312,6 +322,11 @@ public final class PostgresTarget implements Target {
         TargetTable indexed = TargetTable.of(session.layout().orElseThrow(ProgressRow::moved), columns);
         session.connection().commit(claim.permit());
         return new Claimed(session, indexed, claim.holder(), claim.permit());
+    }
+
+    private static boolean isIntact(TableSession session, TableLayout layout) throws SQLException, TargetException {
+        ProgressRow.Contents found = session.progress().read().orElseThrow(ProgressRow::moved);
+        return new TableRecords(session, layout, found, session.digests().read().orElse(null)).isIntact();
     }
 
     private void withholdFrontierIfUnequal(TableSession session) throws SQLException, TargetException {

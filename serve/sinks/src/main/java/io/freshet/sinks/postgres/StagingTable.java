@@ -140,6 +140,21 @@ final class StagingTable {
         return strays;
     }
 
+    /** The rows {@code t} that {@link #publish} would delete. */
+    String surplus(TargetTable table, String isWritten) {
+        return unmatched(table, isWritten, "true");
+    }
+
+    /** Those that it would delete or change. */
+    String outdated(TargetTable table, String isWritten) {
+        return unmatched(table, isWritten, sameText(table));
+    }
+
+    private String unmatched(TargetTable table, String isWritten, String alsoMatches) {
+        return table.quoted() + " t WHERE " + isWritten + " AND NOT EXISTS (SELECT FROM " + name + " s WHERE "
+                + list(table.key(), " AND ", StagingTable::sameKey) + " AND " + alsoMatches + ")";
+    }
+
     /** @param differing what follows the FROM of an update: the new version {@code s} of each row {@code t} that it must change */
     private void mend(TargetTable table, String delete, String differing, String insert)
             throws SQLException, TargetException {

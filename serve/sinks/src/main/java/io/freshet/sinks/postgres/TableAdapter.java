@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Drops the index of an earlier key, and gives a table that looks as a sink makes them the types that its view has come to have. */
@@ -20,6 +21,23 @@ record TableAdapter(TableSession session, TableLayout layout, DigestRow.@Nullabl
     /** Whether it would change a type. Before that is committed, the {@link OlderReaders} must have ended. */
     boolean retypes() {
         return !newTypes().isEmpty();
+    }
+
+    /**
+     * A column of the key whose values may have been converted otherwise than the table's since the last load, if a row that goes would
+     * take anything of the user's with it.
+     */
+    Optional<String> doubtfulKey() {
+        if (digest == null || holdsOnlyTheView()) {
+            return Optional.empty();
+        }
+        DigestRow.Subject then = digest.subject();
+        return view.all().stream()
+                .filter(column -> then.key().contains(column.name()))
+                .filter(column -> !ColumnTypes.keepsKeys(
+                        then.viewTypes().get(then.columns().indexOf(column.name())), ColumnTypes.nameOf(column.type())))
+                .map(ColumnDef::name)
+                .findFirst();
     }
 
     /** Works within the open transaction, and gives the table as it then is. */
@@ -87,7 +105,10 @@ record TableAdapter(TableSession session, TableLayout layout, DigestRow.@Nullabl
             for (ColumnDef column : view.all()) {
                 layout.attribute(column.name())
                         .filter(attribute -> hasOutgrown(column, attribute))
-                        .flatMap(attribute -> ColumnTypes.widened(attribute, column.type()))
+                        .flatMap(attribute -> ColumnTypes.widened(
+                                attribute,
+                                column.type(),
+                                TargetTable.keyNames(view).contains(column.name())))
                         .ifPresent(type -> types.put(column.name(), type));
             }
         }

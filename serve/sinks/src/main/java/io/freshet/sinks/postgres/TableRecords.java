@@ -50,6 +50,11 @@ record TableRecords(
         return new Survey(last, isKept ? Authorship.MIXED : Authorship.OTHERS, null);
     }
 
+    /** Whether its rows are those that sinks left, however long it takes to read them. */
+    boolean isIntact() throws SQLException {
+        return digest != null && matches(digest.subject());
+    }
+
     /** Whether the sink has run ever since its last claim. */
     private boolean isRunBy(Holder holder) {
         Holder last = found.holder();

@@ -13,10 +13,15 @@ import org.jspecify.annotations.Nullable;
  * The one inspection of a table: whose its rows are, whether they are as they were left, and whether it can hold the view.
  *
  * @param shown the version that the holder goes on from, or null if it must load
+ * @param mayBeChanged whether somebody may have changed its rows past the trigger
  * @param writtenKey the columns of which the written keys are
  */
 record TableSurvey(
-        TargetTable table, boolean hasRows, @Nullable ViewVersion shown, List<String> writtenKey) {
+        TargetTable table,
+        boolean hasRows,
+        boolean mayBeChanged,
+        @Nullable ViewVersion shown,
+        List<String> writtenKey) {
     /**
      * Refuses a table that this holder may not write.
      *
@@ -49,6 +54,7 @@ record TableSurvey(
         return new TableSurvey(
                 table,
                 hasRows,
+                survey.authorship() == Survey.Authorship.MIXED,
                 goesOn ? shown : null,
                 hasRows && digest != null ? digest.subject().key() : TargetTable.keyNames(view));
     }
@@ -73,6 +79,6 @@ record TableSurvey(
     }
 
     TableSurvey with(TargetTable later) {
-        return new TableSurvey(later, hasRows, shown, writtenKey);
+        return new TableSurvey(later, hasRows, mayBeChanged, shown, writtenKey);
     }
 }

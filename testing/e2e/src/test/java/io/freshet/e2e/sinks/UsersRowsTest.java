@@ -158,7 +158,10 @@ class UsersRowsTest {
             awaitRetyped("bigint");
             target(
                     "ALTER TABLE retyped DROP CONSTRAINT retyped_check",
-                    "ALTER TABLE counted ALTER v TYPE boolean USING v > 1");
+                    "ALTER TABLE counted ALTER v TYPE numeric USING v + 0.5");
+            eventually(() -> assertThat(target("SELECT pg_typeof(v) || ' ' || v FROM retyped ORDER BY k"))
+                    .containsExactly("numeric 1.5", "numeric 2.5"));
+            target("ALTER TABLE counted ALTER v TYPE boolean USING v > 2");
             eventually(
                     () -> assertThat(target("SELECT v FROM retyped ORDER BY k")).containsExactly("f", "t"));
 
@@ -176,6 +179,102 @@ class UsersRowsTest {
         eventually(() ->
                 assertThat(target("SELECT pg_typeof(k)::text FROM retyped")).containsExactly(key, key));
         awaitEqual("retyped");
+        assertThat(target("SELECT (k, v)::text FROM retyped ORDER BY k"))
+                .isEqualTo(target("SELECT (k, v)::text FROM counted ORDER BY k"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        referred | SELECT 1                | CREATE TABLE @_marks (k int CONSTRAINT up REFERENCES @ (k) ON DELETE CASCADE); INSERT INTO @_marks VALUES (1); COMMENT ON CONSTRAINT up ON @_marks IS 'mine'
+        watched  | SELECT 1                | CREATE TRIGGER told AFTER TRUNCATE ON @ EXECUTE FUNCTION @_tell(); CREATE TRIGGER each_row AFTER INSERT ON @ FOR EACH ROW EXECUTE FUNCTION @_tell(); ALTER TABLE @ ENABLE ALWAYS TRIGGER told; CREATE RULE r AS ON DELETE TO @ DO ALSO NOTIFY told
+        parted   | PARTITION BY LIST (k)   | CREATE TRIGGER told AFTER INSERT ON @ FOR EACH ROW EXECUTE FUNCTION @_tell()
+        """)
+    void aReaderThatBeginsDuringARetypingFindsTheRows(String name, String parts, String observer) throws Exception {
+        target("""
+                CREATE TABLE @_up (k int PRIMARY KEY, v int); INSERT INTO @_up VALUES (1, 1), (2, 2); CREATE PUBLICATION @ FOR TABLE @_up;
+                CREATE TABLE @_told (n int);
+                CREATE FUNCTION @_tell() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.@_told VALUES (1); RETURN NULL; END'""".replace("@", name));
+        if (parts.startsWith("PARTITION")) {
+            target(("CREATE TABLE @ (k int, v int) " + parts + "; ALTER TABLE @ REPLICA IDENTITY FULL;"
+                            + " CREATE TABLE @_1 PARTITION OF @ FOR VALUES IN (1); CREATE TABLE @_2 PARTITION OF @ DEFAULT")
+                    .replace("@", name));
+        }
+        trial.sql(
+                "CREATE SOURCE %1$s_s FROM POSTGRES (primary '%2$s', publication '%1$s')"
+                        .formatted(name, server.url("postgres")),
+                "CREATE MATERIALIZED VIEW %1$s AS TABLE %1$s_s.%1$s_up".formatted(name),
+                sink(name, "k"));
+        try {
+            awaitEqual(name);
+            target(observer.replace("@", name));
+            String observers = """
+                    SELECT concat(pg_get_constraintdef(oid), obj_description(oid)) FROM pg_constraint WHERE confrelid = '@'::regclass
+                    UNION ALL SELECT concat(tgrelid::regclass, tgenabled) FROM pg_trigger WHERE tgfoid = '@_tell'::regproc
+                    UNION ALL SELECT count(*)::text FROM @_told ORDER BY 1""".replace("@", name);
+            List<String> before = target(observers);
+            try (Connection report = server.connect()) {
+                try (Connection reader = server.connect()) {
+                    reader.createStatement().execute("BEGIN; LOCK " + name + " IN ACCESS SHARE MODE");
+                    target("ALTER TABLE " + name + "_up ALTER v TYPE bigint");
+                    server.await("EXISTS (SELECT FROM pg_locks WHERE mode = 'AccessExclusiveLock' AND NOT granted)");
+                    report.createStatement().execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+                }
+                assertThat(SinkTrial.run(report, "SELECT pg_typeof(v)::text FROM " + name))
+                        .containsExactly("bigint", "bigint");
+            }
+            awaitEqual(name);
+            assertThat(target(observers)).isEqualTo(before);
+        } finally {
+            trial.sql("DROP SOURCE " + name + "_s CASCADE");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        padded  | text      | concat('00', n)                                 | bigint USING k::bigint                           | false
+        renamed | text      | concat('no. ', n)                              | bigint USING substr(k, 5)::bigint                | true
+        hourly  | timestamp | date '2026-01-01' + n * interval '1 hour'      | timestamptz USING k AT TIME ZONE 'Etc/GMT-1'     | true
+        """)
+    void aKeyThatGetsAnotherTypeKeepsTheUsersColumns(String name, String type, String key, String change, boolean waits)
+            throws Exception {
+        target(
+                "CREATE TABLE %1$s_up (k %2$s PRIMARY KEY, v int); INSERT INTO %1$s_up SELECT %3$s, n FROM generate_series(1, 3) n; CREATE PUBLICATION %1$s FOR TABLE %1$s_up"
+                        .formatted(name, type, key));
+        trial.sql(
+                "CREATE SOURCE %1$s_s FROM POSTGRES (primary '%2$s', publication '%1$s')"
+                        .formatted(name, server.url("postgres")),
+                "CREATE MATERIALIZED VIEW %1$s AS TABLE %1$s_s.%1$s_up".formatted(name),
+                sink(name, "k"));
+        try {
+            eventually(() -> assertThat(target("SELECT v FROM " + name)).hasSize(3));
+            target(
+                    "ALTER TABLE %1$s ADD own int; UPDATE %1$s SET own = v".formatted(name),
+                    "ALTER TABLE " + name + "_up ALTER k TYPE " + change);
+            if (waits) {
+                trial.awaitReason(name, "lacks some of its keys");
+            } else {
+                eventually(() -> assertThat(target("SELECT k FROM " + name + " ORDER BY k"))
+                        .containsExactly("1", "2", "3"));
+                awaitEqual(name);
+            }
+            assertThat(target("SELECT own FROM " + name + " WHERE own = v")).hasSize(3);
+        } finally {
+            trial.sql("DROP SOURCE " + name + "_s CASCADE");
+        }
+    }
+
+    @Test
+    void rowsThatWereStoredPastTheTriggerAreKeptWhenTheyAreUndone() throws Exception {
+        trial.createView("forced", 3);
+        trial.sql(sink("forced", "k"));
+        awaitEqual("forced");
+        eventually(() -> target(SinkTrial.forced("forced", "UPDATE forced SET v = 'precious' WHERE k = 2")));
+        awaitEqual("forced");
+
+        List<String> kept = target(
+                "SELECT relname FROM pg_class WHERE obj_description(oid) LIKE 'Rows that a sink undid in %forced%'");
+        assertThat(kept).hasSize(1);
+        assertThat(target("SELECT (was::forced).v FROM " + kept.getFirst())).containsExactly("precious");
     }
 
     @Test
