@@ -11,7 +11,7 @@ A reader who meets a birth that is still due does the same, so a gateway's death
 
 A model that tried to break the first version found two more gaps. A followed source that lags is in no fresh moment, so its head was old. Such a birth now awaits a late moment in the same way. And I had left time out, thinking that nobody hides a row by it, but offers run out.
 
-**Left.** A role whose right passes from one group to another gets [a needless `72000`](../testing/bugs/promise/role-that-changes-groups-cannot-resume.py). A view whose owner regains its inputs gets no new birth.
+**Left.** A role whose right passes from one group to another gets [a needless `72000`](../testing/bugs/promise/role-that-changes-groups-cannot-resume.py).
 
 | Option | Why not |
 | --- | --- |

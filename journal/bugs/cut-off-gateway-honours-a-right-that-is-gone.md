@@ -37,3 +37,11 @@ has been heard once. To do that always would fail the drop of a scratch table th
 
 The next model dropped a view after its `REVOKE` had given `40003` (`security/drop-after-a-doubtful-revoke-succeeds-beside-a-cut-off-gateway`). The present catalog can't say what a role may use on a gateway that is behind.
 So until that has heard, a change to any object from before the last narrowing waits too.
+
+## Making the rest smaller
+
+A gateway that is cut off together with a source sees just what it would if the controller were dead, and must then go on with its writes. So some of the right outlasts the statement's `40003`.
+But the two differ once a later moment reaches it through a store, and a model reading the code saw that it showed those too. A revocation now raises the names' version, which moments carry, so such a gateway shows no row of a view from after it.
+That stalls its other readers too, as a dropped table already did. Tables at a primary, and the rows that it had, are what is left.
+
+**Test.** `HiddenRowsSimulationTest.aGatewayThatHasNotHeardOfARevocationShowsNoLaterRowOfAView`.

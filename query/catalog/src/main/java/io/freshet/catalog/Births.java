@@ -62,11 +62,16 @@ public final class Births {
         if (!hidesRows(view, role)) {
             return Frontier.EMPTY;
         }
-        Map<Long, Optional<Frontier>> known = new HashMap<>();
-        return earliest(Stream.of(role, Roles.PUBLIC.id()).flatMap(holder -> rightSince(holder, view, known).stream()))
+        return rightSince(role, view)
                 .orElse(Frontier.EMPTY)
-                .join(recorded(view, view))
+                .join(recorded(view, view).orElse(Frontier.EMPTY))
                 .restrict(sourcesOf(view));
+    }
+
+    /** The earliest of the role's ways to the view that have their places. */
+    private Optional<Frontier> rightSince(long role, long view) {
+        Map<Long, Optional<Frontier>> known = new HashMap<>();
+        return earliest(Stream.of(role, Roles.PUBLIC.id()).flatMap(holder -> rightSince(holder, view, known).stream()));
     }
 
     private Set<String> sourcesOf(long view) {
@@ -81,10 +86,12 @@ public final class Births {
             List<Frontier> ways = new ArrayList<>();
             catalog.roles().find(role).ifPresent(holder -> {
                 if (selects(holder, view)) {
-                    ways.add(recorded(role, view));
+                    recorded(role, view).ifPresent(ways::add);
                 }
                 for (long group : holder.groups()) {
-                    rightSince(group, view, known).ifPresent(since -> ways.add(since.join(recorded(role, group))));
+                    rightSince(group, view, known)
+                            .flatMap(since -> recorded(role, group).map(since::join))
+                            .ifPresent(ways::add);
                 }
             });
             known.put(role, earliest(ways.stream()));
@@ -96,13 +103,14 @@ public final class Births {
         return heads.reduce((a, b) -> a.covers(b) && a.hasAll(b.sources()) ? b : a);
     }
 
-    private Frontier recorded(long object, long of) {
+    /** Nothing if it has yet to get its place. */
+    private Optional<Frontier> recorded(long object, long of) {
         for (Birth birth : birthsOf(object)) {
-            if (birth.heads() != null && birth.of().contains(of)) {
-                return birth.heads();
+            if (birth.of().contains(of)) {
+                return Optional.ofNullable(birth.heads());
             }
         }
-        return Frontier.EMPTY;
+        return Optional.of(Frontier.EMPTY);
     }
 
     /** Whether some have yet to get their place. */
@@ -131,10 +139,13 @@ public final class Births {
                 .flatMap(found -> catalog.partsOf(found).stream())
                 .filter(part -> isPlainView(part) && hidesRows(part, role))
                 .toList();
-        return catalog.properties(BirthRecord.class)
-                .filter(each -> views.contains(each.object()) || catalog.roles().actsAs(role, each.object()))
+        List<Long> newlyOpened =
+                views.stream().filter(view -> rightSince(role, view).isEmpty()).toList();
+        Stream<Birth> ofRights = catalog.properties(BirthRecord.class)
+                .filter(each -> !isPlainView(each.object()) && catalog.roles().actsAs(role, each.object()))
                 .flatMap(each -> each.births().stream())
-                .filter(birth -> birth.awaited() != null && views.stream().anyMatch(view -> opens(birth.of(), view)))
+                .filter(birth -> newlyOpened.stream().anyMatch(view -> opens(birth.of(), view)));
+        return Stream.concat(views.stream().flatMap(view -> birthsOf(view).stream()), ofRights)
                 .flatMap(birth -> Stream.ofNullable(birth.awaited()))
                 .map(rows -> rows.sources().getFirst())
                 .findFirst();
@@ -180,7 +191,7 @@ public final class Births {
         Set<String> behind = sourcesBehind(before, batch);
         for (InlinedDef view : catalog.inlined()) {
             if (before.inlined(view.id())
-                            .filter(old -> old.query().edition() != view.query().edition())
+                            .filter(old -> old.query().edition() != view.query().edition() || isRestored(view, before))
                             .isPresent()
                     && mayHideRows(view.id())) {
                 note(view.id(), born(List.of(view.id()), behind), _ -> false);
@@ -199,6 +210,13 @@ public final class Births {
                         held -> selects(role, held) || role.groups().contains(held));
             }
         }
+    }
+
+    /** Nobody could read it while its owner, or that of a view beneath it, lacked a right. */
+    private boolean isRestored(InlinedDef view, Catalog before) {
+        return isPlainView(view.id())
+                && before.rights().isWithheld(view.id())
+                && !catalog.rights().isWithheld(view.id());
     }
 
     /** The source's positions say nothing of another that takes its name. */

@@ -187,7 +187,7 @@ final class FormerNames {
     /** Ends a batch. Marks the names that it has passed on, and notes which of them read no source that they did not read before. */
     void settle(Catalog before) {
         settleHiddenTables(before);
-        if (before.tables().stream().anyMatch(this::hasEnded)) {
+        if (before.tables().stream().anyMatch(this::hasEnded) || new LostRights(before, catalog).areRevoked()) {
             outdateEarlierNames();
         }
         if (catalog.namesVersion() < catalog.version()) {

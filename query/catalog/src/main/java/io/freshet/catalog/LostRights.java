@@ -19,9 +19,12 @@ import java.util.stream.Stream;
  */
 public record LostRights(Catalog before, Catalog after) {
     public boolean areAny() {
-        return roles().anyMatch(this::loses)
-                || ownerLoses()
-                || (!ordinaryRoles().isEmpty() && changesWhatIsUsedBy(ordinaryRoles()));
+        return areRevoked() || (!ordinaryRoles().isEmpty() && changesWhatIsUsedBy(ordinaryRoles()));
+    }
+
+    /** Whether any is taken from a role itself, and not by a change to an object. */
+    boolean areRevoked() {
+        return roles().anyMatch(this::loses) || ownerLoses();
     }
 
     /** The names, without their schemas, of what is dropped, renamed, replaced or given away. */

@@ -400,7 +400,7 @@ public sealed interface Property extends CatalogEntry {
     /**
      * See {@link Births}.
      *
-     * @param object a role, or a plain view that has been replaced
+     * @param object a role, or a plain view that has been replaced or whose owner has regained a right
      */
     @Tag(143)
     @Since(BirthRecord.SINCE)

@@ -178,6 +178,10 @@ public final class Rights {
         return rule.object() == owner && (rule.scope() == schema || rule.scope() == CatalogObject.DATABASE.id());
     }
 
+    boolean isWithheld(long relation) {
+        return withheld().contains(relation);
+    }
+
     private Set<Long> withheld() {
         Set<Long> known = withheld;
         if (known == null) {

@@ -222,7 +222,7 @@ final class InputReader {
         scope.outdate(source).ifPresent(position -> mixed.pastPositions.put(source, position));
         Long position = mixed.pastPositions.get(source);
         if (position != null
-                && Frontier.of(source, position).covers(scope.minFrontier().restrict(List.of(source)))) {
+                && Frontier.of(source, position).covers(scope.minFrontier().join(scope.birthOf(opener.names)))) {
             opener.pastPosition = position;
         }
         return opener.pastPosition != null;
@@ -305,6 +305,11 @@ final class InputReader {
                 agreement::mayTryAnother,
                 at -> Futures.attempt(() -> {
                     requireCopied(at.moment());
+                    if (shared != null && !at.moment().frontier().covers(scope.birthOf(opener.names))) {
+                        throw new SqlException(
+                                SqlState.SERIALIZATION_FAILURE,
+                                "this role came to read a view of this query after this transaction's moment");
+                    }
                     views.forEach(input -> at.requireSwitched(input.view()));
                     if (shared != null) {
                         views.forEach(input -> at.requireExisted(input.view(), cluster.catalog()));

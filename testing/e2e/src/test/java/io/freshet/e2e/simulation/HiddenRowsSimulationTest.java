@@ -97,6 +97,45 @@ class HiddenRowsSimulationTest {
                 .isEqualTo("72000");
     }
 
+    @ParameterizedTest
+    @CsvSource({"READ ONLY, loads", "READ ONLY, a.loads", "ISOLATION LEVEL REPEATABLE READ, a.loads"})
+    void aBlockFromBeforeTheRightIsRefused(String mode, String input) {
+        run("CREATE VIEW open AS SELECT note FROM " + input + " WHERE depot NOT IN (SELECT depot FROM a.closed)");
+        run("CREATE TABLE a.own (n int PRIMARY KEY); GRANT SELECT ON a.own TO ana");
+        assertThat(reader.run("BEGIN " + mode + "; TABLE a.own").state()).isNull();
+        run("INSERT INTO a.closed VALUES (2); INSERT INTO a.own VALUES (1)");
+        run("GRANT SELECT ON open TO ana");
+        sim.runFor(Duration.ofSeconds(1));
+
+        assertThat(reader.run("TABLE open").state()).as("%s", reader.rows).isEqualTo("40001");
+        reader.run("ROLLBACK");
+        assertThat(reader.run("BEGIN " + mode + "; SELECT string_agg(note, '') FROM open")
+                        .value())
+                .isEqualTo("plain");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        REVOKE SELECT ON loads FROM staff | GRANT SELECT ON loads TO staff
+        REVOKE staff FROM maker           | GRANT staff TO maker
+        REVOKE staff FROM maker           | ALTER VIEW open OWNER TO freshet
+        """)
+    void aFrontierFromBeforeTheOwnerRegainedItsRightIsRefused(String loss, String regain) {
+        run(OPEN + "; GRANT SELECT ON open TO ana");
+        run(
+                "CREATE ROLE maker IN ROLE staff; GRANT SELECT ON loads, a.closed TO staff; ALTER VIEW open OWNER TO maker");
+        run(loss);
+        run("INSERT INTO a.loads VALUES (3, 'hidden')");
+        run("REFRESH MATERIALIZED VIEW loads");
+        run("INSERT INTO a.closed VALUES (2), (3)");
+        run(regain);
+
+        Map<String, Long> earlier = subscribe("").toMap();
+        earlier.merge("a", -1L, Long::sum);
+        assertThat(reader.run(declare("AFTER '" + Frontier.of(earlier) + "'")).state())
+                .isEqualTo("72000");
+    }
+
     @Test
     void soDoesAQuery() {
         scenario.lagReplicas(Duration.ofSeconds(5));
@@ -133,6 +172,26 @@ class HiddenRowsSimulationTest {
         assertThat(new Births(gateways.catalog()).areDue()).isFalse();
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        GRANT SELECT ON open TO PUBLIC | GRANT staff TO ana
+        GRANT SELECT ON open TO ana    | GRANT SELECT ON open TO PUBLIC
+        """)
+    void anOldRightOutlastsANewOneThatAwaitsItsSource(String old, String added) {
+        run("CREATE VIEW open AS SELECT note FROM loads WHERE depot = 1");
+        String earlier = admin.run("TABLE loads; SHOW freshet.frontier").value();
+        run("UPDATE a.loads SET note = 'mended'");
+        run(old);
+        assertThat(reader.run("TABLE open").value()).isEqualTo("mended");
+        sim.network().cut((from, to) -> from.matches("[ab]-.*") != to.matches("[ab]-.*"));
+        sim.runFor(Duration.ofSeconds(3));
+
+        run(added);
+        assertThat(new Births(gateways.catalog()).await("a")).isTrue();
+        assertThat(reader.run("TABLE open").value()).isEqualTo("mended");
+        assertThat(reader.run(declare("AFTER '" + earlier + "'")).message()).contains("could not read");
+    }
+
     @Test
     void timeIsPartOfABirth() {
         run("CREATE MATERIALIZED VIEW timed AS SELECT * FROM a.loads WHERE now() > to_timestamp(depot)");
@@ -166,6 +225,28 @@ class HiddenRowsSimulationTest {
         sim.runUntil(() -> !answers.isEmpty());
         assertThat(watcher.rows.toString()).doesNotContain("later", "secret");
         assertThat(answers.getFirst().state()).isEqualTo("42P01");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"REVOKE SELECT ON loads FROM ana", "DROP OWNED BY ana; DROP ROLE ana"})
+    void aGatewayThatHasNotHeardOfARevocationShowsNoLaterRowOfAView(String revocation) {
+        run("GRANT SELECT ON loads TO ana");
+        SqlClient watcher = SqlClient.patient(sim, gateways, "gateway-2").as("ana");
+        assertThat(watcher.run("DECLARE c CURSOR FOR SUBSCRIBE loads; FETCH 10 c")
+                        .state())
+                .isNull();
+        sim.network().cut((from, to) -> (from + " " + to).matches("gateway-2 controller.*|controller.* gateway-2"));
+        assertThat(admin.run(revocation).state()).isEqualTo("40003");
+        run("UPDATE a.loads SET note = 'later'");
+
+        List<SqlClient.Answer> answers = new ArrayList<>();
+        watcher.query("FETCH 100 c; ".repeat(50), answers::add);
+        sim.runFor(Duration.ofSeconds(5));
+        assertThat(watcher.rows.toString()).doesNotContain("later");
+        sim.network().heal();
+        sim.runUntil(() -> !answers.isEmpty());
+        assertThat(watcher.rows.toString()).doesNotContain("later");
+        assertThat(answers.getFirst().succeeded()).isFalse();
     }
 
     private void run(String sql) {
