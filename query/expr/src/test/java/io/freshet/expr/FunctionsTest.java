@@ -20,35 +20,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 class FunctionsTest {
     /** Their last bits depend on the C library that PostgreSQL was built with. */
     private static final Set<String> APPROXIMATE = Set.of(
-            "^",
-            "pow",
-            "power",
-            "exp",
-            "ln",
-            "log",
-            "log10",
-            "cbrt",
-            "||/",
-            "sin",
-            "cos",
-            "tan",
-            "cot",
-            "asin",
-            "acos",
-            "atan",
-            "atan2",
-            "sinh",
-            "cosh",
-            "tanh",
-            "sind",
-            "cosd",
-            "tand",
-            "cotd",
-            "asind",
-            "acosd",
-            "atand",
-            "atan2d",
-            "date_part");
+            "^", "pow", "power", "exp", "ln", "log", "log10", "cbrt", "||/", "sin", "cos", "tan", "cot", "asin", "acos",
+            "atan", "atan2", "sinh", "cosh", "tanh", "sind", "cosd", "tand", "cotd", "asind", "acosd", "atand",
+            "atan2d");
     /** Their integers are kept small, since a result grows with them or PostgreSQL's own arithmetic wraps. */
     private static final Set<String> GROWING = Set.of("repeat", "lpad", "rpad", "round", "trunc", "right");
 
@@ -63,6 +37,8 @@ class FunctionsTest {
     static List<String> names() {
         return Builtins.names().stream()
                 .filter(name -> !name.startsWith("$") && !name.startsWith("enum_"))
+                .map(Builtins::unrevised)
+                .distinct()
                 .toList();
     }
 

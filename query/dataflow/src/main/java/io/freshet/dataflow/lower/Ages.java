@@ -33,7 +33,7 @@ final class Ages {
     record Age(Expr time, Expr value, boolean ahead) {
         static Optional<Age> of(Expr expr) {
             if (!(expr instanceof Expr.Call(String name, List<Expr> operands, SqlType _))
-                    || !name.equals("-")
+                    || !Builtins.unrevised(name).equals("-")
                     || operands.size() != 2
                     || operands.getFirst().type().kind()
                             != operands.getLast().type().kind()) {
@@ -41,7 +41,16 @@ final class Ages {
             }
             boolean ahead = Time.isOfRow(operands.getFirst());
             Age age = new Age(operands.get(ahead ? 1 : 0), operands.get(ahead ? 0 : 1), ahead);
-            return Optional.of(age).filter(_ -> Time.isOfTime(age.time) && Time.isOfRow(age.value));
+            return Optional.of(age)
+                    .filter(_ -> Time.isOfTime(age.time) && Time.isOfRow(age.value))
+                    .map(found -> name.equals(Builtins.DATE_DIFFERENCE) ? found.failingIfInfinite() : found);
+        }
+
+        /** The subtraction of an infinite date fails, so the comparison that stands for it must too. */
+        private Age failingIfInfinite() {
+            Expr origin = new Expr.Literal(Datum.of(0L), SqlType.DATE);
+            Expr days = new Expr.Call(Builtins.DATE_DIFFERENCE, List.of(value, origin), SqlType.INT4);
+            return new Age(time, new Expr.Call("+", List.of(origin, days), SqlType.DATE), ahead);
         }
 
         boolean ofTimestamps() {
@@ -130,7 +139,7 @@ final class Ages {
         if (!(number instanceof Expr.Call(String name, List<Expr> arguments, SqlType _)) || arguments.isEmpty()) {
             return Optional.empty();
         }
-        if (name.equals("extract") || name.equals("date_part")) {
+        if (name.equals("extract") || Builtins.unrevised(name).equals("date_part")) {
             boolean rises = arguments.getFirst() instanceof Expr.Literal(Datum.Bytes field, SqlType _)
                     && RISING_FIELDS.contains(Ascii.lower(field.text()));
             return Optional.of(arguments.getLast())

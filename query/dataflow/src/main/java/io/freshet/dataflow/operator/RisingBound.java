@@ -9,6 +9,7 @@ import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.eval.Evaluator;
+import io.freshet.expr.function.Builtins;
 import io.freshet.expr.resolve.Resolver;
 import io.freshet.expr.value.Ascii;
 import io.freshet.expr.value.Interval;
@@ -96,7 +97,7 @@ public final class RisingBound {
                             .filter(each -> !(each instanceof Expr.Literal))
                             .count()
                     == 1 ->
-                switch (name) {
+                switch (Builtins.unrevised(name)) {
                     case "+", "date_trunc", "date_bin", "timezone", "floor", "ceil", "round" ->
                         arguments.stream().anyMatch(RisingBound::rises);
                     case "-" -> arguments.size() == 2 && rises(arguments.getFirst());

@@ -35,6 +35,9 @@ public final class Builtins {
     /** Likewise a timestamp as one with a time zone. */
     public static final String COMPARED_INSTANT = "$compared_instant";
 
+    /** The days between two dates. It differs from the earlier one only in that no view may overlook an infinite date. */
+    public static final String DATE_DIFFERENCE = "-@8";
+
     /** Whether a text can be read as the type of the NULL that comes with it. */
     public static final String READABLE = "$readable";
 
@@ -112,6 +115,10 @@ public final class Builtins {
 
     /** The overloads of a name, at the cluster's version; none if there is no such function. */
     public static List<Signature> signatures(String name) {
+        if (!name.startsWith("$") && !unrevised(name).equals(name)) {
+            // A query that named a revision could have it before the cluster does.
+            return List.of();
+        }
         return REVISIONS.containsKey(name)
                 ? Stream.concat(Stream.of(name), spokenRevisions(name))
                         .flatMap(each -> declared(each).stream())
@@ -126,6 +133,12 @@ public final class Builtins {
                 .filter(revised -> declared(revised).stream().anyMatch(signature -> signature.accepts(arguments)))
                 .findFirst()
                 .orElse(name);
+    }
+
+    /** A plan's name for a function, without the version that has revised it. */
+    public static String unrevised(String name) {
+        int since = name.lastIndexOf(SINCE);
+        return since > 0 && REVISIONS.containsKey(name.substring(0, since)) ? name.substring(0, since) : name;
     }
 
     /** The overloads under just this name, which may hold a version. */

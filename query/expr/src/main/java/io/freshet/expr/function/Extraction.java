@@ -18,13 +18,21 @@ import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.temporal.IsoFields;
 import java.util.EnumSet;
+import java.util.OptionalDouble;
 import java.util.Set;
 
-/** {@code extract}, which gives a numeric, and {@code date_part}, which gives the same as a float. */
+/** {@code extract}, which gives a numeric, and {@code date_part}, which gives the same as a float, rounded as PostgreSQL's arithmetic on floats does. */
 final class Extraction {
     private static final Set<TimeUnit> CLOCK_UNITS = EnumSet.range(TimeUnit.MICROSECOND, TimeUnit.HOUR);
     private static final long SECONDS_PER_DAY = 86_400;
     private static final long SECONDS_PER_YEAR = 31_557_600;
+
+    private static final double MILLION = 1e6;
+
+    /** A field that PostgreSQL rounds more than once, or nothing for any other. */
+    private interface Inexact {
+        OptionalDouble of(TimeUnit unit, Arguments a);
+    }
 
     private Extraction() {}
 
@@ -38,15 +46,67 @@ final class Extraction {
         });
         library.strict("date_part(text, date) float8", a -> toFloat(ofTimestamp(a, Times.timestamp(a.word(1), 0))));
         for (String type : TimeOperators.TIMESTAMPS) {
-            defineBoth(library, type, a -> ofTimestamp(a, a.word(1)));
+            defineBoth(library, type, a -> ofTimestamp(a, a.word(1)), Extraction::inexactOfTimestamp);
         }
-        defineBoth(library, "time", Extraction::ofTime);
-        defineBoth(library, "interval", Extraction::ofInterval);
+        defineBoth(library, "time", Extraction::ofTime, (unit, a) -> inexactOfClock(unit, a.word(1)));
+        defineBoth(library, "interval", Extraction::ofInterval, Extraction::inexactOfInterval);
     }
 
-    private static void defineBoth(Library library, String type, Body.RowFunction extract) {
+    private static void defineBoth(Library library, String type, Body.RowFunction extract, Inexact inexact) {
         library.strict("extract(text, " + type + ") numeric", extract);
         library.strict("date_part(text, " + type + ") float8", a -> toFloat(extract.apply(a)));
+        library.strict("date_part@8(text, " + type + ") float8", a -> {
+            OptionalDouble field = inexact.of(unit(a), a);
+            return field.isPresent() ? Datum.ofDouble(field.getAsDouble()) : toFloat(extract.apply(a));
+        });
+    }
+
+    private static OptionalDouble inexactOfTimestamp(TimeUnit unit, Arguments a) {
+        long timestamp = a.word(1);
+        if (!Times.isFinite(timestamp)) {
+            return OptionalDouble.empty();
+        }
+        if (unit == TimeUnit.EPOCH) {
+            boolean fits = timestamp < Long.MAX_VALUE + Times.UNIX_EPOCH;
+            return OptionalDouble.of(
+                    (fits ? (double) (timestamp - Times.UNIX_EPOCH) : (double) timestamp - (double) Times.UNIX_EPOCH)
+                            / MILLION);
+        }
+        long local = TimeFunctions.toLocal(timestamp, a.zone());
+        long time = Times.timeOf(local);
+        return unit == TimeUnit.JULIAN
+                ? OptionalDouble.of((double) ofDate(unit, Times.dayOf(local)) + inUnits(time, 1) / SECONDS_PER_DAY)
+                : inexactOfClock(unit, time);
+    }
+
+    private static OptionalDouble inexactOfInterval(TimeUnit unit, Arguments a) {
+        Interval span = a.interval(1);
+        if (!span.isFinite()) {
+            return OptionalDouble.empty();
+        }
+        long years = span.months() / 12;
+        long months = span.months() % 12;
+        return unit == TimeUnit.EPOCH
+                ? OptionalDouble.of((double) span.micros() / MILLION
+                        + (double) (years * SECONDS_PER_YEAR)
+                        + (double) (months * Interval.DAYS_PER_MONTH * SECONDS_PER_DAY)
+                        + (double) (span.days() * SECONDS_PER_DAY))
+                : inexactOfClock(unit, span.micros());
+    }
+
+    private static OptionalDouble inexactOfClock(TimeUnit unit, long micros) {
+        return switch (unit) {
+            case MILLISECOND -> OptionalDouble.of(inUnits(micros % MICROS_PER_MINUTE, 1000));
+            case SECOND -> OptionalDouble.of(inUnits(micros % MICROS_PER_MINUTE, 1));
+            case EPOCH -> OptionalDouble.of((double) micros / MILLION);
+            default -> OptionalDouble.empty();
+        };
+    }
+
+    /** The whole seconds plus the rounded fraction. */
+    private static double inUnits(long micros, int perSecond) {
+        long whole = micros / Times.MICROS_PER_SECOND * perSecond;
+        return (double) whole + (double) (micros % Times.MICROS_PER_SECOND) / (MILLION / perSecond);
     }
 
     private static Datum toFloat(Datum numeric) {

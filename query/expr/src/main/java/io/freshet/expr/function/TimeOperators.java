@@ -67,7 +67,7 @@ final class TimeOperators {
         library.words("+(date, int4) date", TimeOperators::plusDays);
         library.words("+(int4, date) date", (days, date) -> plusDays(date, days));
         library.words("-(date, int4) date", (date, days) -> plusDays(date, -days));
-        library.words("-(date, date) int4", (left, right) -> {
+        library.words("- " + Builtins.DATE_DIFFERENCE + "(date, date) int4", (left, right) -> {
             if (!Times.isFinite(left) || !Times.isFinite(right)) {
                 throw Errors.datetimeOverflow("cannot subtract infinite dates");
             }

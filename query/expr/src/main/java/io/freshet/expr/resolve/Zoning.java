@@ -65,7 +65,7 @@ public final class Zoning {
                 && call.arguments().getFirst() instanceof Expr.Literal(Datum.Bytes first, SqlType type))) {
             return false;
         }
-        return switch (call.name()) {
+        return switch (Builtins.unrevised(call.name())) {
             case "extract", "date_part" -> first.text().equalsIgnoreCase("epoch");
             case "timezone" -> type.kind() == TypeKind.INTERVAL || meansTheSame(first.text(), zone);
             default -> false;
@@ -111,7 +111,8 @@ public final class Zoning {
             case Expr.Call call
             when call.name().equals("to_timestamp") -> call.arguments().size() > 1;
             case Expr.Call call ->
-                ON_THE_CALENDAR.contains(call.name()) || isText(call.type().kind());
+                ON_THE_CALENDAR.contains(Builtins.unrevised(call.name()))
+                        || isText(call.type().kind());
             default -> false;
         };
     }

@@ -5,6 +5,7 @@ import io.freshet.core.SqlState;
 import io.freshet.expr.Collated;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
+import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeDetail;
 import io.freshet.plan.Plan;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class CommonTable {
     /** References to later tables nest the binder without nesting the text. */
     private static final int MAX_OPEN_TABLES = 8;
+
+    private static final int COMPUTES_GROUPS_SINCE = 8;
 
     private final Context context;
     private final Query.CommonTable definition;
@@ -95,7 +98,7 @@ final class CommonTable {
         Selection read = rows();
         if (++references > 1
                 && definition.materialized() == Query.Materialized.IF_READ_TWICE
-                && read.rel().needsFence()) {
+                && (read.rel().needsFence() || !fallibleResults(read).isEmpty())) {
             context.readTwice.add(definition);
         }
         return read.toInput(context, definition.name());
@@ -199,8 +202,27 @@ final class CommonTable {
 
     private Selection fenced(Selection query) {
         return definition.materialized() == Query.Materialized.ALWAYS || context.readTwice.contains(definition)
-                ? Selection.ordered(query.rel().fenced(), query.fields(), query.order())
+                ? Selection.ordered(computed(query).fenced(), query.fields(), query.order())
                 : query;
+    }
+
+    /** PostgreSQL stores each group's results before any reader sees them, so they fail though the reader drops the group. */
+    private Rel computed(Selection query) {
+        List<Expr> results = fallibleResults(query);
+        if (results.isEmpty()) {
+            return query.rel();
+        }
+        Expr nulls = context.resolver.function("num_nulls", results);
+        return query.rel().filter(context.resolver.operator(">=", nulls, Exprs.int4(0)));
+    }
+
+    /** Other rows than groups may have an order, in which a reader can stop before the one that fails. */
+    private List<Expr> fallibleResults(Selection query) {
+        return context.clusterVersion >= COMPUTES_GROUPS_SINCE && query.rel().isGrouped()
+                ? query.values().stream()
+                        .filter(value -> Exprs.canFail(value) && !Exprs.usesNow(value))
+                        .toList()
+                : List.of();
     }
 
     private Selection named(Selection selection) {

@@ -209,6 +209,11 @@ public final class Rel {
         };
     }
 
+    /** Whether its rows are an aggregate's groups, which come in no order. */
+    public boolean isGrouped() {
+        return step instanceof Step.Filter filter ? filter.input().isGrouped() : step instanceof Step.Aggregate;
+    }
+
     /** The same rows, such that a reader can fail only on those. As with OFFSET 0, that takes a top-k that cuts nothing. */
     public Rel fenced() {
         return needsFence() ? topK(List.of(), List.of(), 0, Plan.TopK.NO_LIMIT, null) : this;

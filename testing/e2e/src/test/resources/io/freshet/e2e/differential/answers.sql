@@ -264,3 +264,16 @@ SELECT 1 a, i + 1 b, 1 + 1 c, (i + 1) * 2 d FROM generate_series(1, 2) s(i) GROU
 SELECT current_date + 1 > current_date b FROM generate_series(1, 2) s(i) GROUP BY ROLLUP (current_date)
 SELECT 1 a, count(*) FROM generate_series(1, 2) s(i) GROUP BY ROLLUP (a) HAVING count(*) < 1 ORDER BY 1, 2
 SELECT 1 a, count(*) FROM generate_series(1, 2) s(i) GROUP BY ROLLUP (a) HAVING count(*) >= 1 - 1 ORDER BY 1, 2
+
+-- A stored WITH query computes every group, whichever its readers keep
+WITH x AS MATERIALIZED (SELECT g, sum(a) / sum(b) AS q FROM (VALUES (1, 6, 2), (2, 6, 0)) t(g, a, b) GROUP BY g) SELECT q FROM x JOIN (VALUES (1), (3)) k(g) USING (g)
+WITH x AS (SELECT g, sum(a) / sum(b) AS q FROM (VALUES (1, 6, 2), (2, 6, 0)) t(g, a, b) GROUP BY g) SELECT x.q FROM x JOIN x y USING (g) WHERE g = 1
+WITH x AS MATERIALIZED (SELECT g, sum(a) / sum(b) AS q FROM (VALUES (1, 6, 2), (2, 6, 0)) t(g, a, b) GROUP BY g HAVING sum(b) > 0) SELECT q FROM x
+WITH x AS (SELECT g, sum(a) / sum(b) AS q FROM (VALUES (1, 6, 2), (2, 6, 0)) t(g, a, b) GROUP BY g) SELECT q FROM x WHERE g = 1
+WITH x AS MATERIALIZED (SELECT g, sum(a) / sum(b) AS q FROM (VALUES (1, 6, 2), (2, 6, 0)) t(g, a, b) GROUP BY g) SELECT CASE WHEN n > 1 THEN (SELECT max(q) FROM x) END AS q FROM (VALUES (0), (1)) k(n)
+
+-- No view overlooks an infinite date, unless its query guards against that
+SELECT n FROM (VALUES (1, date '2020-01-01'), (2, 'infinity')) t(n, due) WHERE current_date - due > 3
+SELECT n FROM (VALUES (1, date '2020-01-01'), (2, '-infinity')) t(n, due), (SELECT current_date AS today) d WHERE due - today <= 3
+SELECT n FROM (VALUES (1, date '2020-01-01'), (2, 'infinity'), (3, NULL)) t(n, due) WHERE isfinite(due) AND current_date - due > 3
+SELECT n, CASE WHEN isfinite(due) THEN current_date - due < -3 END AS ahead FROM (VALUES (1, date '2020-01-01'), (2, 'infinity'), (3, '5874897-12-31')) t(n, due) ORDER BY n
