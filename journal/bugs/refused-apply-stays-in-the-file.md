@@ -8,4 +8,4 @@ A model testing the operator's tools found it.
 
 **Fix.** It saves it once the controller has taken the new nodes.
 
-**Test.** None now. Its script needed a cluster at version 6, where the controller refused five voters, and went with that version. The command itself checks every other refusal that we know of before it saves.
+**Test.** `promise/refused-apply-of-five-voters-bars-the-way-back`. It first needed a cluster at version 6. Now a worker has the name that a fourth voter would get, so the controller refuses five.

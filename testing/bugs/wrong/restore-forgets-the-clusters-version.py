@@ -7,6 +7,7 @@ Got: the earlier one restores it. Its query rounds otherwise, and its view never
 """
 
 import subprocess
+from pathlib import Path
 
 from harness import SCRATCH, Cluster, Restored, attempt, verdict
 
@@ -19,6 +20,7 @@ cluster.connect().execute("CREATE TABLE s.t (n numeric PRIMARY KEY); INSERT INTO
 cluster.connect().execute(f"CREATE MATERIALIZED VIEW v AS {QUERY}")
 cluster.freshet("backup", "--to", str(SCRATCH / "backup"))
 cluster.down()
+version = max(int(file.stem) for file in Path("testing/e2e/src/test/resources/versions").glob("*.txt")) + 1
 
 
 def restored_by(launcher, name):
@@ -33,6 +35,6 @@ def restored_by(launcher, name):
 
 own, earlier = restored_by(later, "own"), restored_by("./freshet", "earlier")
 verdict(
-    own == [[(2,)]] * 2 and "speaks only versions" in earlier,
+    own == [[(2,)]] * 2 and f"taken at cluster version {version}, and this build speaks only" in earlier,
     f"its own build gives {own}, and the earlier one {earlier}",
 )

@@ -1,4 +1,4 @@
-"""A user's rows in a small and a big table of sinks, through an upgrade from 0.4.1, the raise, a lossy failover and a dump.
+"""A user's rows in a small and a big table of sinks, from 0.4.1 through an upgrade that is undone, the raise, a lossy failover and a dump.
 
 The rows must outlast every step. The view's own rows must follow, and no sink may stay current beside a user's.
 """
@@ -7,6 +7,7 @@ import time
 
 from harness import SCRATCH, Cluster, Postgres, attempt, release, until, verdict
 
+LAST = release("24d312d2")
 SIZES = {"small": 100, "big": 200_000}
 server = Postgres()
 cluster = Cluster("--sources", "s", "--workers", "1", memory_mb=4000, launcher=release("1f468dc9"))
@@ -38,6 +39,16 @@ def expect(what, strays):
     problems.extend([] if holds else [f"{what}: {kept} of the user's rows, {of_each(sums)}, {reasons()}"])
 
 
+def run_gateways(launcher):
+    for node in cluster.nodes(role="gateway"):
+        cluster.kill(node)
+    cluster.launcher = launcher
+    for name in "gateway-1", "gateway-2":
+        cluster.freshet("start", name)
+    cluster.launcher = LAST
+    assert until(lambda: not cluster.nodes(role="gateway", ready=False), 60), "a gateway never came back"
+
+
 ask(cluster, "CREATE TABLE s.t (id int PRIMARY KEY, n int)")
 ask(cluster, f"INSERT INTO s.t SELECT g, 0 FROM generate_series(1, {SIZES['big']}) g")
 for name, size in SIZES.items():
@@ -46,9 +57,16 @@ of_each(f"CREATE SINK {{0}} FROM {{0}} INTO POSTGRES (url '{server.url}', table 
 expect("0.4.1 fills them", 0)
 of_each("UPDATE {0} SET n = n WHERE id = 99; INSERT INTO {0} VALUES (-1, 0)")
 expect("0.4.1 goes on beside a user's row", 1)
-cluster.upgrade()
-expect("this build keeps it", 1)
+cluster.upgrade(LAST)
 cluster.freshet("versions", "--raise")
+expect("0.5.0 keeps it", 1)
+for _ in range(2):
+    run_gateways("./freshet")
+    expect("this build keeps it", 1)
+    run_gateways(LAST)
+    expect("and so does 0.5.0 afterwards", 1)
+cluster.launcher = "./freshet"
+cluster.freshet("restart")
 expect("after the raise", 1)
 if not all("42501" in answer for answer in of_each("UPDATE {} SET n = -1")):
     problems.append("an edit passes after the raise")
