@@ -35,6 +35,6 @@ of a running cluster, whose erased part is in the same era. Three rules close it
 - The frontier at which a name got a new meaning has its label raised by one. The catalog knew those of replacements and swaps. That of a drop and a new `CREATE` was only in the store, which the simulation showed.
 - An era's heads include the time.
 
-`freshet.min_frontier` takes no label, since `freshet.last_commit` has none.
+`freshet.min_frontier` took no label at first, since `freshet.last_commit` had none. [Now it does](bugs/min-frontier-takes-other-commits-for-erased-ones.md).
 
 **What it broke.** Both of our own clients took every entry for a source. The benchmark's `kill-all` never saw its subscribers resume, though the tests of restarts all passed. So the changelog has a step for such programs.

@@ -7,7 +7,9 @@ Scripts: `wrong/sink-that-widens-a-column-shows-readers-an-empty-table` and `han
 **Cause.** `ALTER COLUMN TYPE` writes every row anew, under an id that older snapshots don't see. Its `USING` was a plain cast, whose failure was ignored.
 
 **Fix.** The sink first withdraws the frontier in a transaction of its own, and then waits for the snapshots that may still have it, with no lock on the table. A snapshot can still be taken between that wait and the commit. For those it truncates the table and stores the rows again by `COPY FREEZE`, which every snapshot sees.
-That is left out where something would notice: a trigger, a rule, a foreign key or a subscriber. Such a reader then gets no frontier and no rows (`wrong/reader-that-begins-during-a-retyping-finds-a-referred-table-empty`).
+That was at first left out where something would notice (`wrong/reader-that-begins-during-a-retyping-finds-a-referred-table-empty`). Now triggers and the foreign keys to the table are set aside within the transaction, partitions are filled one by one, and rules never saw it.
+A subscriber would repeat the `TRUNCATE`, and another role's key can't be dropped. There such a reader still gets no frontier and no rows (`wrong/reader-that-begins-during-a-retyping-finds-a-published-table-empty`).
+Looking for snapshots once more before the commit would narrow that, but on a table that always has readers the sink would never get through.
 Values that can't be cast are given up, since a load follows.
 
 **Two mistakes**, which a model testing the fix found. Any failure of the `ALTER`, even a lock's timeout, was taken for a missing cast, and under a key that deleted every row with the user's columns
@@ -20,7 +22,7 @@ And `COPY` checks constraints that are `NOT VALID`, which stopped the sink (`han
 | Add a column, fill it and drop the old one at once | Older snapshots get the new catalog with the old rows, and so nulls. |
 | The same, with the wait before the drop | Right for every reader, but the column moves to the end, and loses the user's indexes, grants and comments. |
 
-**Test.** `UsersRowsTest.aColumnChangesItsTypeOnlyOnceNoReaderHasTheFrontier`.
+**Test.** `UsersRowsTest.aColumnChangesItsTypeOnlyOnceNoReaderHasTheFrontier` and `aReaderThatBeginsDuringARetypingFindsTheRows`.
 
 **Cost.** A long transaction on the target delays the sink after such a migration. The table is locked while it is written three times, and passes once through the gateway.
 

@@ -38,3 +38,16 @@ but that counted only while the controller was away. Once the controller was con
 **Cost.** While a gateway is down, a source whose voters have mostly restarted takes 2 s longer. A loss that views have read now takes two steps to accept. Two empty disks stop a source too, if a gateway knows of a commit that the third lacks.
 
 **Tests.** In `WitnessSimulationTest`: `noReadMissesACommitThatOnlyAGatewayKnowsOfThoughTheControllerIsContent` and `aGatewayThatComesLaterStillStopsTheSourceUntilTheLossIsAccepted`.
+
+## If a gateway knew
+
+Script: `lost/two-old-voters-forget-a-commit-that-a-restarted-gateway-saw`. A model reading the code saw that the two runs above differ in nothing only because gateways chose to remember nothing.
+
+**Fix.** A gateway saves its bookmarks within 100 ms of a change, and at most once a second. No commit waits for that. A restarted gateway tells them apart from what it has seen itself: they can show a loss, but can't vouch, since they may lack the last second.
+They are tied to the cluster, its restore and the source's voters, so that no source is stopped for another's log.
+
+**Left.** The two runs, with the gateways stopped within that second. Only a sync in each commit's path would close it.
+
+**Cost.** One small sync a second on a busy gateway, and cluster version 8. Restarting the gateways no longer does away with a loss: it takes `accept-loss`, and again for a gateway that was down then.
+
+**Test.** `WitnessSimulationTest.aGatewayThatHasLostPowerStillKnowsOfACommitFromASecondBefore`. Two tests there made gateways forget by restarting them, and now put their folders back too.

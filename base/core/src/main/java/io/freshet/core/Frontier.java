@@ -29,6 +29,9 @@ public record Frontier(List<String> sources, long[] positions) {
     /** Another, with a digest of the role, settings and names that a subscription's rows depend on. */
     public static final String VIEWPOINT = "freshet.viewpoint";
 
+    /** Begins the entry that goes with a commit's position, and names the life in which its source gave that. */
+    private static final String LIFE = "freshet.life.";
+
     public Frontier {
         sources = List.copyOf(sources);
         if (sources.size() != positions.length) {
@@ -39,6 +42,11 @@ public record Frontier(List<String> sources, long[] positions) {
                 throw new IllegalArgumentException("sources must be in order, and positions not negative");
             }
         }
+    }
+
+    /** The name of the entry that has this source's life. */
+    public static String lifeOf(String source) {
+        return LIFE + source;
     }
 
     public static Frontier of(String source, long position) {
@@ -129,7 +137,9 @@ public record Frontier(List<String> sources, long[] positions) {
 
     /** Without the entries that only clients see. */
     public Frontier withoutLabels() {
-        return without(HISTORY).without(VIEWPOINT);
+        return restrict(sources.stream()
+                .filter(name -> !name.equals(HISTORY) && !name.equals(VIEWPOINT) && !name.startsWith(LIFE))
+                .toList());
     }
 
     public Frontier without(String name) {

@@ -26,6 +26,9 @@ public interface SourceWriter {
     /** Starts a transaction. This costs no round trip, so an autocommitted statement is {@code begin().commit(...)}. */
     Transaction begin();
 
+    /** The {@linkplain Lives life} in which the source gave its latest answer. */
+    long life();
+
     /**
      * Commits whole transactions of changes that return no rows, in this order, and in one round trip. The callback gets the results of the
      * first, and of as many more as could follow at once. The others have not run, and never will. Errors are those of {@link Transaction}.

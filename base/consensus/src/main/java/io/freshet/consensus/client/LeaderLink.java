@@ -49,7 +49,7 @@ public final class LeaderLink<Q, R> {
         default void onReading(long leaderNanos) {}
 
         /** The messages that follow rest on this much of the leader's log. */
-        default void onReached(long reign, long index) {}
+        default void onReached(long reign, long index, long life) {}
     }
 
     private final Env env;
@@ -255,7 +255,8 @@ public final class LeaderLink<Q, R> {
                 case SessionFrame.Heartbeat _, SessionFrame.Relax _, SessionFrame.Identify _, SessionFrame.Renew _ ->
                     heard();
                 case SessionFrame.Leaving _ -> search();
-                case SessionFrame.Reached(long reign, long index) -> listener.onReached(reign, index);
+                case SessionFrame.Reached(long reign, long index, Long life) ->
+                    listener.onReached(reign, index, life == null ? 0 : life);
                 case SessionFrame.Reading reading -> {
                     heard();
                     listener.onReading(reading.nanos());

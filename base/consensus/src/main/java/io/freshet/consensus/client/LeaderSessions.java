@@ -172,10 +172,10 @@ public final class LeaderSessions {
         }
 
         @Override
-        public void tellReached(long reign, long index) {
+        public void tellReached(long reign, long index, long life) {
             if (index > toldIndex) {
                 toldIndex = index;
-                link.send(new SessionFrame.Reached(reign, index));
+                link.send(new SessionFrame.Reached(reign, index, life == 0 ? null : life));
             }
         }
 

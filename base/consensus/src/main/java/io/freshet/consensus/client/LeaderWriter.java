@@ -65,7 +65,7 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
 
     /** Hears the bookmarks of a leader's log. */
     public interface Witness {
-        void note(long reign, long index);
+        void note(long reign, long index, long life);
     }
 
     private record Reading(long leaderNanos, long receivedNanos) {}
@@ -85,7 +85,7 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
     private final Long2ObjectLinkedOpenHashMap<WriteRequest<Q, R>> unanswered = new Long2ObjectLinkedOpenHashMap<>();
 
     private final Deque<WriteRequest<Q, R>> unsent = new ArrayDeque<>();
-    private Witness witness = (_, _) -> {};
+    private Witness witness = (_, _, _) -> {};
     private @Nullable Reading reading;
     private boolean readingEchoed;
 
@@ -386,8 +386,8 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
         }
 
         @Override
-        public void onReached(long reign, long index) {
-            witness.note(reign, index);
+        public void onReached(long reign, long index, long life) {
+            witness.note(reign, index, life);
         }
 
         @Override

@@ -1,8 +1,10 @@
 package io.freshet.consensus.client;
 
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.runtime.net.Protocol;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** What travels on a session's link. The client sends nothing before the member's {@link Welcome}. */
 sealed interface SessionFrame {
@@ -52,5 +54,6 @@ sealed interface SessionFrame {
 
     /** No later message rests on more of the log than this bookmark, until the next such frame. */
     @Tag(10)
-    record Reached(long reign, long index) implements SessionFrame {}
+    record Reached(
+            long reign, long index, @Since(8) @Nullable Long life) implements SessionFrame {}
 }

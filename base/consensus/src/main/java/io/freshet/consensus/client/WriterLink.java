@@ -16,6 +16,10 @@ public interface WriterLink<R> extends Link<R> {
      */
     Permit admit(Stamp stamp, Runnable retry);
 
-    /** Tells the writer the bookmark that the next replies rest on. */
-    void tellReached(long reign, long index);
+    /**
+     * Tells the writer the bookmark that the next replies rest on.
+     *
+     * @param life what the group's own code calls this history, or 0
+     */
+    void tellReached(long reign, long index, long life);
 }

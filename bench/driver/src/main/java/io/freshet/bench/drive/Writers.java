@@ -217,7 +217,8 @@ public final class Writers implements AutoCloseable {
             throw new BenchException(
                     "freshet.last_commit is '" + lastCommit + "' after a commit to " + source.sqlName());
         }
-        return Long.parseLong(lastCommit, colon + 1, lastCommit.length(), 10);
+        int comma = lastCommit.indexOf(',');
+        return Long.parseLong(lastCommit, colon + 1, comma < 0 ? lastCommit.length() : comma, 10);
     }
 
     private void notePosition(Source source, long position, long now) {

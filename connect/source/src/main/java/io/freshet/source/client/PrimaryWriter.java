@@ -11,6 +11,7 @@ import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
+import io.freshet.source.Lives;
 import io.freshet.source.Operation;
 import io.freshet.source.Prepare;
 import io.freshet.source.SourceWriter;
@@ -35,6 +36,7 @@ public final class PrimaryWriter implements SourceWriter {
     private final LeaderWriter<WriterProtocol.Request, WriterProtocol.Reply> primary;
     private long nextNumber;
     private long receiptBytes;
+    private long life = Lives.UNNAMED;
 
     public PrimaryWriter(Env env, String source, Consumer<Bookmark> witness) {
         this.env = env;
@@ -45,7 +47,15 @@ public final class PrimaryWriter implements SourceWriter {
                 "the primary of source \"" + source + "\"",
                 PATIENCE,
                 slots::clear);
-        primary.setWitness((reign, index) -> witness.accept(new Bookmark(reign, index)));
+        primary.setWitness((reign, index, told) -> {
+            life = told;
+            witness.accept(new Bookmark(reign, index));
+        });
+    }
+
+    @Override
+    public long life() {
+        return life;
     }
 
     @Override

@@ -1,11 +1,13 @@
 package io.freshet.source.log;
 
 import io.freshet.consensus.write.TransactionId;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.KeyEncoder;
 import io.freshet.plan.Padding;
 import io.freshet.plan.TableDef;
+import io.freshet.source.Lives;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -157,9 +159,18 @@ public sealed interface LogEntry {
     @Tag(15)
     record Answered(long writer, long below, long[] open) implements LogEntry {}
 
-    /** From now on the source is this sure of its past. See {@link Doubt}. */
+    /**
+     * From now on the source is this sure of its past. See {@link Doubt}.
+     *
+     * @param lives null if they stay as they are
+     */
     @Tag(16)
-    record Doubting(Doubt doubt) implements LogEntry {}
+    record Doubting(
+            Doubt doubt, @Since(Lives.SINCE) @Nullable Lives lives) implements LogEntry {
+        public Doubting(Doubt doubt) {
+            this(doubt, null);
+        }
+    }
 
     /** A retired table has no rows, and no change to it is on its way. It leaves the heap. */
     @Tag(17)

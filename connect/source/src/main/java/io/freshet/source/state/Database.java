@@ -3,6 +3,7 @@ package io.freshet.source.state;
 import io.freshet.core.Check;
 import io.freshet.core.storage.Slice;
 import io.freshet.plan.Upstream;
+import io.freshet.source.Lives;
 import io.freshet.source.TransactionResult;
 import io.freshet.source.log.Changes;
 import io.freshet.source.log.CommittedEntry;
@@ -19,6 +20,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,7 @@ public final class Database implements MapOwner {
     long firstPiece;
 
     Doubt doubt = Doubt.NONE;
+    Lives lives = Lives.FIRST;
     boolean hasUncheckedCommits;
     Archive archive = new Archive(new SpillingMap());
 
@@ -102,6 +105,10 @@ public final class Database implements MapOwner {
 
     public Doubt doubt() {
         return doubt;
+    }
+
+    public Lives lives() {
+        return lives;
     }
 
     /** Whether it has taken requests during the present doubt, so that positions which moments name may mean other commits. */
@@ -195,6 +202,7 @@ public final class Database implements MapOwner {
             }
             case LogEntry.Doubting doubting -> {
                 doubt = doubting.doubt();
+                lives = Objects.requireNonNullElse(doubting.lives(), lives);
                 hasUncheckedCommits = doubt == Doubt.WITNESSED || (hasUncheckedCommits && doubt != Doubt.NONE);
             }
             case LogEntry.SparseCommits _,

@@ -64,7 +64,8 @@ public final class DatabaseImage implements Checkpoint {
                 database.doubt(),
                 database.hasUncheckedCommits(),
                 landings.isEmpty() ? null : landings,
-                begun.isEmpty() ? null : begun));
+                begun.isEmpty() ? null : begun,
+                database.lives().orNull()));
     }
 
     /** Adds the entries that led up to it, so that a voter which starts from it can still feed a replica that lacks them. */

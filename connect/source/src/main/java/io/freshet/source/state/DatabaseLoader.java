@@ -4,6 +4,7 @@ import io.freshet.consensus.Restore;
 import io.freshet.core.Check;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.core.storage.RowMapView;
+import io.freshet.source.Lives;
 import io.freshet.source.log.CommittedEntry;
 import io.freshet.source.log.Doubt;
 import io.freshet.source.log.EntryWindow;
@@ -110,6 +111,7 @@ public final class DatabaseLoader implements MapOwner {
         Database database = new Database(use, saved.point());
         database.firstPiece = saved.firstPiece();
         database.doubt = Objects.requireNonNullElse(saved.doubt(), Doubt.NONE);
+        database.lives = Objects.requireNonNullElse(saved.lives(), Lives.FIRST);
         database.hasUncheckedCommits = Boolean.TRUE.equals(saved.hasUncheckedCommits());
         if (use == Database.Use.VOTER) {
             database.receipts().load(saved.receipts(), saved.fates());

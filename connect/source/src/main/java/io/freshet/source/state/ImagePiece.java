@@ -2,8 +2,10 @@ package io.freshet.source.state;
 
 import io.freshet.consensus.write.Fates;
 import io.freshet.core.codec.Codec;
+import io.freshet.core.codec.Since;
 import io.freshet.core.codec.Tag;
 import io.freshet.plan.TableDef;
+import io.freshet.source.Lives;
 import io.freshet.source.log.Doubt;
 import io.freshet.source.log.EntryWindow;
 import io.freshet.source.log.LogEntry;
@@ -34,7 +36,8 @@ sealed interface ImagePiece {
             @Nullable Doubt doubt,
             @Nullable Boolean hasUncheckedCommits,
             @Nullable List<Landings.Landing> landings,
-            @Nullable List<BegunHeader> begun)
+            @Nullable List<BegunHeader> begun,
+            @Since(Lives.SINCE) @Nullable Lives lives)
             implements ImagePiece {}
 
     /** Some of the entries that led up to the image, and the point before the first of them all. */

@@ -3,12 +3,14 @@ package io.freshet.source.voter;
 import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.consensus.client.WriterLink;
+import io.freshet.core.ClusterVersion;
 import io.freshet.core.FreshPositions;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.runtime.net.Link;
+import io.freshet.source.Lives;
 import io.freshet.source.log.Doubt;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.log.LogPoint;
@@ -50,6 +52,7 @@ final class Continuity {
 
     private final Env env;
     private final ReplicatedGroup<LogPoint> group;
+    private final Database database;
     private final Proposer proposer;
     private final Feeds feeds;
     private final Testimonies gateways;
@@ -61,6 +64,10 @@ final class Continuity {
     private final Timer settling;
     private final Set<Runnable> waiting = new LinkedHashSet<>();
     private Doubt doubt;
+
+    /** As last proposed. Gateways are told only those that are committed. */
+    private Lives lives;
+
     private @Nullable SqlError refusal;
     private Verdict controller = Verdict.AWAITED;
     private boolean tookWitnesses;
@@ -79,6 +86,8 @@ final class Continuity {
     Continuity(Env env, ReplicatedGroup<LogPoint> group, Database database, Proposer proposer, Feeds feeds) {
         this.env = env;
         this.group = group;
+        this.database = database;
+        this.lives = database.lives();
         this.proposer = proposer;
         this.feeds = feeds;
         this.gateways = new Testimonies(env, group);
@@ -173,7 +182,8 @@ final class Continuity {
             gateways.review();
             group.readBarrier(leads -> {
                 if (leads && (isSure() || (takesRequests() && !gateways.showALoss()))) {
-                    link.send(new WitnessProtocol.Accepted(testimony.seen(), group.bookmark()));
+                    link.send(new WitnessProtocol.Accepted(
+                            testimony.all(), group.bookmark(), database.lives().orNull(), testimony.round()));
                 }
             });
         };
@@ -220,6 +230,9 @@ final class Continuity {
                 return;
             }
             refusal = null;
+            if (mayHaveBeenPutBack()) {
+                changeLives(lives.renewedAt(proposer.head(), env.random()));
+            }
             if (doubt == Doubt.LOST) {
                 skipUsedPositions();
             }
@@ -236,7 +249,8 @@ final class Continuity {
     void tellReached(WriterLink<?> writer) {
         if (takesRequests()) {
             Bookmark reached = group.bookmark();
-            writer.tellReached(reached.reign(), reached.index());
+            writer.tellReached(
+                    reached.reign(), reached.index(), database.lives().present());
         }
     }
 
@@ -250,7 +264,20 @@ final class Continuity {
     private void skipUsedPositions() {
         long fresh = FreshPositions.after(proposer.head(), env.wallMicros());
         LOG.warn("This source may have lost commits after position {}. It goes on from {}.", proposer.head(), fresh);
+        changeLives(lives.skipping(proposer.head(), fresh));
         proposer.skipTo(fresh);
+    }
+
+    /** Whether clients may know of commits that neither the log nor any gateway does. A log that skips uses no position again. */
+    private boolean mayHaveBeenPutBack() {
+        return doubt == Doubt.UNPROVEN && (hasServed || !isNew()) && !gateways.vouch();
+    }
+
+    private void changeLives(Lives changed) {
+        if (ClusterVersion.spoken() >= Lives.SINCE) {
+            lives = changed;
+            proposer.proposeLast(new LogEntry.Doubting(doubt, changed), () -> {});
+        }
     }
 
     /** On an idle source, voters that came back one after another would otherwise count as having come back together. */

@@ -67,7 +67,7 @@ final class Rehearsal implements WriterLink<WriterProtocol.Reply> {
     }
 
     @Override
-    public void tellReached(long reign, long index) {}
+    public void tellReached(long reign, long index, long life) {}
 
     @Override
     public String peer() {

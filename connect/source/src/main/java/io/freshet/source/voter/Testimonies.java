@@ -72,7 +72,7 @@ final class Testimonies {
     /** Whether this gateway has seen commits that the log lacks. */
     boolean showALoss(String gateway) {
         WitnessProtocol.Testimony told = byGateway.get(gateway);
-        return told != null && !told.seen().stream().allMatch(seen -> group.continues(seen) || givenUp.contains(seen));
+        return told != null && !told.all().stream().allMatch(seen -> group.continues(seen) || givenUp.contains(seen));
     }
 
     boolean showALoss() {
@@ -81,7 +81,7 @@ final class Testimonies {
 
     /** From now on, what has been told so far shows no loss. */
     void giveUp() {
-        byGateway.values().forEach(told -> givenUp.addAll(told.seen()));
+        byGateway.values().forEach(told -> givenUp.addAll(told.all()));
     }
 
     void stop() {

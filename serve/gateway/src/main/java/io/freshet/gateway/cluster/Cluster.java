@@ -66,7 +66,7 @@ public final class Cluster {
     private final SinkAdmin sinkAdmin;
     private final FailingRows failingRows = new FailingRows(this);
     private final StoppedReads stoppedReads = new StoppedReads(this);
-    private final MinFrontiers minFrontiers = new MinFrontiers(this);
+    private final MinFrontiers minFrontiers;
     private final DueBirths births = new DueBirths(this);
     private final SettledNames names;
     private final long maxConnections;
@@ -96,6 +96,7 @@ public final class Cluster {
         this.sinkAdmin = sinkAdmin;
         this.connectors = connectors;
         this.witnesses = witnesses;
+        this.minFrontiers = new MinFrontiers(this, new ErasedPositions(this, witnesses));
         this.transactionIds = transactionIds;
         this.env = env;
         this.roll = new RollReader(env);

@@ -55,7 +55,30 @@ public record History(long base, Supplier<Catalog> catalogs) {
                 : frontier.join(Frontier.of(Frontier.HISTORY, base + distinction));
     }
 
-    private boolean isBuiltIn(String source) {
+    /** Whether this history showed, or may show, that source's position under the frontier's label. */
+    boolean hasEraOf(Frontier labelled, String source) {
+        Catalog catalog = catalogs.get();
+        Eras eras = Eras.of(catalog);
+        Frontier position = labelled.restrict(List.of(source));
+        return isOf(labelled, eras.current(), catalog)
+                || eras.ended().stream()
+                        .anyMatch(era -> isOf(labelled, era.id(), catalog)
+                                && era.reached().covers(position));
+    }
+
+    /** Whether the frontier's label may be of an era that the catalog has yet to get. */
+    boolean mayLackEraOf(Frontier labelled) {
+        return labelled.position(Frontier.HISTORY) - base
+                > Eras.of(catalogs.get()).current();
+    }
+
+    /** A label exceeds its era's id by a version of the catalog at most, and by one for a new definition. */
+    private boolean isOf(Frontier labelled, long era, Catalog catalog) {
+        long excess = labelled.position(Frontier.HISTORY) - base - era;
+        return excess >= 0 && excess <= catalog.version() + 1;
+    }
+
+    boolean isBuiltIn(String source) {
         Catalog catalog = catalogs.get();
         return catalog.sources().contains(source) && catalog.followed(source).isEmpty();
     }

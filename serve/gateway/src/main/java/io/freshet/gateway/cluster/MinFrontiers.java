@@ -8,18 +8,25 @@ import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.settings.MinFrontier;
 import io.freshet.gateway.settings.Settings;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Turns what a session has set as {@code freshet.min_frontier} into positions of the sources' logs. */
 public final class MinFrontiers {
-    private final Cluster cluster;
+    private static final Duration TIME_POLL = Duration.ofMillis(50);
 
-    MinFrontiers(Cluster cluster) {
+    private final Cluster cluster;
+    private final ErasedPositions erased;
+
+    MinFrontiers(Cluster cluster, ErasedPositions erased) {
+        this.erased = erased;
         this.cluster = cluster;
     }
 
@@ -42,13 +49,41 @@ public final class MinFrontiers {
     }
 
     /**
-     * Waits for what {@link #minFrontier} must know before these sources are read: where its GTIDs are, and whether a failover has given
+     * Waits for what {@link #minFrontier} must know before these sources are read: where its GTIDs are, and whether a failover or a copy has given
      * its positions to other commits.
      */
     public CompletableFuture<Done> checkHistories(Job job, Settings settings, Supplier<List<String>> read) {
-        return settings.minFrontier().unfoundPlaces().isEmpty()
-                ? checkPositions(job, settings, read)
-                : findPlaces(job, settings, read.get()).thenCompose(_ -> checkPositions(job, settings, read));
+        return erased.check(job, settings.minFrontier().asked(), read)
+                .thenCompose(_ -> settings.minFrontier().unfoundPlaces().isEmpty()
+                        ? Futures.done()
+                        : findPlaces(job, settings, read.get()))
+                .thenCompose(_ -> checkPositions(job, settings, read))
+                .thenCompose(_ -> findTime(job, settings.minFrontier(), read));
+    }
+
+    /** After now() has gone back, frontiers are ahead of it, so their entry would satisfy a time that is yet to come. */
+    private CompletableFuture<Done> findTime(Job job, MinFrontier least, Supplier<List<String>> read) {
+        if (!least.uncheckedSources().contains(Frontier.TIME) || !read.get().contains(Frontier.TIME)) {
+            return Futures.done();
+        }
+        long wanted = least.asked().position(Frontier.TIME);
+        return cluster.awaitFirstCatalog(job)
+                .thenCompose(_ -> Futures.repeat(() -> {
+                    OptionalLong position = cluster.controller().positionOfTime(wanted);
+                    if (position.isEmpty()) {
+                        return Futures.againAfter(job.sleep(TIME_POLL));
+                    }
+                    if (position.getAsLong() > wanted) {
+                        least.noteFound(Frontier.TIME, position.getAsLong());
+                        least.noteChecked(Frontier.TIME);
+                    }
+                    return Futures.stop();
+                }));
+    }
+
+    /** Whether no position of a built-in source needs {@link #checkHistories}. */
+    public boolean isUndoubted(Settings settings) {
+        return erased.doubted(settings.minFrontier().asked()).isEmpty();
     }
 
     private CompletableFuture<Done> checkPositions(Job job, Settings settings, Supplier<List<String>> read) {

@@ -197,7 +197,8 @@ final class PreparedCommit {
             }
             cluster.meters().commits().record(nanos, TimeUnit.NANOSECONDS);
             if (hasPosition) {
-                session.settings.recordCommit(source, done.position());
+                session.settings.recordCommit(
+                        source, done.position(), cluster.writer(source).life());
             }
         }
 

@@ -164,7 +164,8 @@ final class StatementRunner {
         if (planned.prepared().statement() instanceof Bound.Modify
                 && planned.prepared().sessionCalls().isEmpty()
                 && !planned.prepared().lookups().inlines()
-                && session.cluster.names().isSettled(session.searchOf(planned))) {
+                && session.cluster.names().isSettled(session.searchOf(planned))
+                && session.cluster.minFrontiers().isUndoubted(session.settings)) {
             return run(job, invocation.statement(), new Execution(planned, given));
         }
         Supplier<CompletableFuture<Result>> run =

@@ -29,6 +29,11 @@ public final class MinFrontier {
         return uncheckedSources;
     }
 
+    /** The positions as they were set, with their labels. */
+    public Frontier asked() {
+        return least.positions();
+    }
+
     public Frontier known() {
         return known;
     }

@@ -2,11 +2,13 @@ package io.freshet.gateway.settings;
 
 import io.freshet.catalog.Catalog;
 import io.freshet.catalog.Property;
+import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.PostgresCatalog;
 import io.freshet.expr.value.SessionZones;
 import io.freshet.gateway.limit.Claim;
+import io.freshet.source.Lives;
 import io.freshet.source.Prepare;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -197,8 +199,11 @@ public final class Settings implements AutoCloseable {
         }
     }
 
-    public void recordCommit(String source, long position) {
-        record(Setting.LAST_COMMIT, source + ":" + position);
+    public void recordCommit(String source, long position, long life) {
+        String commit = source + ":" + position;
+        record(
+                Setting.LAST_COMMIT,
+                life == Lives.UNNAMED ? commit : commit + "," + Frontier.lifeOf(source) + ":" + life);
     }
 
     /** What takes the settings back to where they stand now, within this transaction. */

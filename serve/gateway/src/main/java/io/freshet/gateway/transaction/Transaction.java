@@ -565,7 +565,8 @@ public final class Transaction implements ReadScope {
     }
 
     private void recordCommit(long position) {
-        settings.recordCommit(Check.notNull(sources.target(), "the source"), position);
+        String source = Check.notNull(sources.target(), "the source");
+        settings.recordCommit(source, position, cluster.writer(source).life());
         sources.writtenTables().forEach(table -> ownCommits.add(table, position, cluster.catalog()));
     }
 

@@ -25,7 +25,11 @@ public record Frontier(SortedMap<String, Long> positions, Map<String, Long> guar
         for (String entry : text.isEmpty() ? new String[0] : text.split(",", -1)) {
             int colon = entry.indexOf(':');
             String source = entry.substring(0, Math.max(0, colon));
-            if (source.isEmpty() || (!positions.isEmpty() && positions.lastKey().compareTo(source) >= 0)) {
+            // A commit's position comes before its source's life, whatever that source is called.
+            boolean isInOrder = positions.isEmpty()
+                    || positions.lastKey().compareTo(source) < 0
+                    || (positions.size() == 1 && source.equals("freshet.life." + positions.firstKey()));
+            if (source.isEmpty() || !isInOrder) {
                 throw new IllegalArgumentException("not a frontier: " + text);
             }
             positions.put(source, Long.parseLong(entry.substring(colon + 1)));

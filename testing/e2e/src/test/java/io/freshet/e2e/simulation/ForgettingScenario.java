@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.core.Frontier;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.Role;
@@ -56,9 +57,9 @@ abstract class ForgettingScenario {
     long commitOne() {
         assertThat(writer.run("INSERT INTO a.ids VALUES (" + ++rows + ")").state())
                 .isNull();
-        return Long.parseLong(
-                Objects.requireNonNull(writer.run("SHOW freshet.last_commit").value())
-                        .substring(2));
+        return Frontier.parse(Objects.requireNonNull(
+                        writer.run("SHOW freshet.last_commit").value()))
+                .position("a");
     }
 
     void insert(int count) {

@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.catalog.Catalog;
+import io.freshet.core.Frontier;
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.Simulation;
 import io.freshet.source.SourceWriter;
@@ -264,7 +265,7 @@ class MigrationRecordsSimulationTest {
     }
 
     private long lastCommit() {
-        return Long.parseLong(succeed(one, "SHOW freshet.last_commit").substring("a:".length()));
+        return Frontier.parse(succeed(one, "SHOW freshet.last_commit")).position("a");
     }
 
     @Test
@@ -415,7 +416,7 @@ class MigrationRecordsSimulationTest {
     void rowsOfSeveralTablesLandAtOnePositionWhichTheClientIsTold() {
         start(1);
         succeed(one, "TRUNCATE a.total; INSERT INTO a.total VALUES (1, 5), (2, 6); " + migration(1));
-        String position = succeed(one, "SHOW freshet.last_commit").substring("a:".length());
+        long position = lastCommit();
 
         assertThat(succeed(two, "SELECT count(*) FROM freshet.changes('a', %1$s - 1, %1$s)".formatted(position)))
                 .isEqualTo("3");

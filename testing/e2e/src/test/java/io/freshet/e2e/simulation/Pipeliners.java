@@ -2,6 +2,7 @@ package io.freshet.e2e.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.core.Frontier;
 import io.freshet.e2e.simulation.SqlClient.Answer;
 import io.freshet.e2e.simulation.SqlClient.Call;
 import io.freshet.sim.Simulation;
@@ -158,7 +159,7 @@ final class Pipeliners {
             entry.settled = sim.elapsed().plus(answer.grace());
             if (answer.succeeded() && entry.inserts) {
                 entry.position =
-                        Long.parseLong(client.parameters.get(LAST_COMMIT).substring("a:".length()));
+                        Frontier.parse(client.parameters.get(LAST_COMMIT)).position("a");
                 answeredTogether += lastPacket[0] == client.heardAt.size() ? 1 : 0;
                 lastPacket[0] = client.heardAt.size();
             }

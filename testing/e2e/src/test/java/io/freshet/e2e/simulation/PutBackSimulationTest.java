@@ -58,6 +58,45 @@ class PutBackSimulationTest {
         }
     }
 
+    /** The copy is of a running cluster, which has restarted before. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void onlyAnErasedMinFrontierIsRefused(long seed) {
+        start(seed);
+        restartAll(Map.of());
+        Map<String, String> rowOfFrontier = new LinkedHashMap<>();
+        Map<String, SimDisk.Copy> disks = Map.of();
+        Set<String> saved = Set.of();
+        for (int step = 1; step <= 6; step++) {
+            SqlClient writer = connect();
+            String insert = "BEGIN; INSERT INTO a.item VALUES (%d); COMMIT; SHOW freshet.last_commit";
+            rowOfFrontier.put(writer.run(insert.formatted(step)).value(), "" + step);
+            rowOfFrontier.put(writer.run("TABLE items; SHOW freshet.frontier").value(), "" + step);
+            committed.add("" + step);
+            if (step % 3 == 1) {
+                sim.runFor(Duration.ofSeconds(1));
+                disks = copyDisks();
+                saved = Set.copyOf(committed);
+            } else if (step % 3 == 2) {
+                restartAll(disks);
+                committed.retainAll(saved);
+            } else {
+                restartAll(Map.of());
+            }
+        }
+        rowOfFrontier.forEach((frontier, row) -> {
+            for (String read : List.of("items", "a.item")) {
+                SqlClient reader = connect();
+                reader.run("SET freshet.min_frontier = '" + frontier + "'");
+                SqlClient.Answer answer = reader.run("SELECT count(*) FROM " + read + " WHERE n = " + row);
+                assertThat(answer.state() == null ? answer.value() : answer.state())
+                        .as("row %s at %s", row, frontier)
+                        .isEqualTo(committed.contains(row) ? "1" : "72000");
+            }
+        });
+        assertThat(rowOfFrontier).hasSize(12);
+    }
+
     /** No source has a commit after the copy, so only the definition tells the two histories apart. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.core.Frontier;
 import io.freshet.sim.Simulation;
 import java.util.ArrayList;
 import java.util.List;
@@ -198,7 +199,7 @@ class ReadsAtThePrimarySimulationTest {
     void aReadWaitsForAFrontierThatIsYetToCome(String rows) {
         ship(1);
         long last =
-                Long.parseLong(service.run("SHOW freshet.last_commit").value().replaceAll(".*b:", ""));
+                Frontier.parse(service.run("SHOW freshet.last_commit").value()).position("b");
         List<SqlClient.Answer> answers =
                 send("SET freshet.min_frontier = 'b:" + (last + 1) + "'; SELECT count(*) FROM " + rows);
         sim.runFor(ofSeconds(1));

@@ -85,6 +85,29 @@ class WitnessSimulationTest extends ForgettingScenario {
     }
 
     @Test
+    void aGatewayThatHasLostPowerStillKnowsOfACommitFromASecondBefore() {
+        loseACommitThatNoMomentHad();
+        sim.network().isolate("gateway-1");
+        sim.runFor(ofMillis(1200));
+        List<SimNode> gateways = nodes(sim.config().names(Role.GATEWAY));
+        gateways.forEach(SimNode::losePower);
+        sim.network().heal();
+        gateways.forEach(SimNode::restart);
+        sim.runFor(ofSeconds(5));
+        writer = client();
+        assertThat(refusalOfWrites()).contains("has lost commits that a gateway has seen");
+
+        assertThat(acceptLoss().wasAny()).isTrue();
+        insert(1);
+        sim.runFor(ofSeconds(3));
+        gateways.forEach(SimNode::restart);
+        source.forEach(SimNode::restart);
+        sim.runFor(ofSeconds(3));
+        writer = client();
+        insert(1);
+    }
+
+    @Test
     void aGatewayThatComesLaterStillStopsTheSourceUntilTheLossIsAccepted() {
         loseACommitThatNoMomentHad();
         sim.node("gateway-1").pause();
@@ -168,11 +191,13 @@ class WitnessSimulationTest extends ForgettingScenario {
         sim.runFor(ofSeconds(6));
         List<SimNode> reverted = nodes(List.of("a-1", "a-2", "a-3", replicas.getLast()));
         List<SimDisk.Copy> old = copies(reverted);
+        List<SimNode> gateways = nodes(sim.config().names(Role.GATEWAY));
+        List<SimDisk.Copy> ignorant = copies(gateways);
         insert(10);
         nodes(sim.config().names(Role.CONTROLLER)).forEach(SimNode::kill);
         // They would stop the source by themselves.
         source.forEach(SimNode::kill);
-        nodes(sim.config().names(Role.GATEWAY)).forEach(SimNode::restart);
+        putBack(gateways, ignorant);
         writer = client();
         putBack(reverted, old);
         sim.network().heal();
@@ -181,12 +206,14 @@ class WitnessSimulationTest extends ForgettingScenario {
 
     @Test
     void replicasThatLaggedDoNotVouchForACommitThatTheGatewaysHaveForgotten() {
+        List<SimNode> gateways = nodes(sim.config().names(Role.GATEWAY));
+        List<SimDisk.Copy> ignorant = copies(gateways);
         List<SimDisk.Copy> old = cutOffTheReplicas();
         commitOne();
         sim.runFor(ofSeconds(1));
         nodes(sim.config().names(Role.CONTROLLER)).forEach(SimNode::kill);
         source.forEach(SimNode::kill);
-        nodes(sim.config().names(Role.GATEWAY)).forEach(SimNode::restart);
+        putBack(gateways, ignorant);
         writer = client();
         putBack(source, old);
         sim.network().heal();
