@@ -172,6 +172,16 @@ class CostlyArgumentsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"string_to_array", "regexp_split_to_array"})
+    void aValueThatIsBuiltPieceByPieceCountsEachPieceOnce(String name) {
+        Evaluator split =
+                Evaluator.compile(new Resolver().function(name, columns(List.of(SqlType.TEXT, SqlType.TEXT))));
+        Vector[] row = row(List.of(Datum.of("late truck ".repeat(6000)), Datum.of(" ")));
+
+        assertThat(new Effort(16).ifLight(() -> split.evaluate(row, 1))).isPresent();
+    }
+
     @Test
     void aLongStringIsFoundWhereTheLibraryFindsIt() {
         Evaluator strpos =

@@ -77,11 +77,12 @@ public final class AggregateParts {
         ValueType type = ValueType.of(a.type(0).elementType());
         StringBuilder out = new StringBuilder("[");
         for (Datum element : a.elements(0)) {
-            if (out.length() > 1) {
+            int before = out.length();
+            if (before > 1) {
                 out.append(separator).append(element.isNull() ? "" : beforeValue);
             }
             JsonText.append(type, element, out);
-            Errors.checkValueSize(out.length());
+            Errors.checkGrowth(before, out.length());
         }
         return Datum.of(out.append(']').toString());
     }

@@ -123,7 +123,7 @@ final class FormatFunctions {
             argument = specifier.group(1) == null ? argument + 1 : Integer.parseInt(specifier.group(1));
             String text = formatArgument(a, argument, specifier.group(4));
             int width = Integer.parseInt("0" + specifier.group(3));
-            Errors.checkValueSize((long) out.length() + width + text.length());
+            Errors.checkGrowth(out.length(), (long) out.length() + width + text.length());
             String padding = " ".repeat(Math.max(0, width - text.codePointCount(0, text.length())));
             out.append(specifier.group(2).isEmpty() ? padding + text : text + padding);
         }

@@ -115,13 +115,14 @@ final class JsonEdits {
                 : Jsonb.members(node);
         String separator = "";
         for (Map.Entry<String, JsonNode> member : members) {
+            int before = out.length();
             out.append(separator).append(newline).append(INDENT);
             if (node.isObject()) {
                 JsonText.appendString(member.getKey(), out);
                 out.append(": ");
             }
             pretty(member.getValue(), newline + INDENT, out);
-            Errors.checkValueSize(out.length());
+            Errors.checkGrowth(before, out.length());
             separator = ",";
         }
         out.append(newline).append(node.isArray() ? ']' : '}');

@@ -37,8 +37,8 @@ final class JsonPathFunctions {
         define(library, "$jsonb_path_query(#) jsonb[]", (query, input) -> {
             RowBuilder values = new RowBuilder();
             query.items(input)
-                    .forEach(item -> Errors.checkValueSize(
-                            Jsonb.toDatum(item).addTo(values).length()));
+                    .forEach(item -> Errors.checkGrowth(
+                            values.length(), Jsonb.toDatum(item).addTo(values).length()));
             return Datum.of(values.toBytes());
         });
     }

@@ -162,7 +162,9 @@ final class RegexFunctions {
         ValueType arrays = ValueType.of(SqlType.TEXT.array());
         RowBuilder matches = new RowBuilder();
         for (boolean more = true; more && match.find(); more = flags.contains("g")) {
-            Errors.checkValueSize(matches.addText(arrays.format(groups(match))).length());
+            Errors.checkGrowth(
+                    matches.length(),
+                    matches.addText(arrays.format(groups(match))).length());
         }
         return Datum.of(matches.toBytes());
     }
@@ -206,13 +208,14 @@ final class RegexFunctions {
         for (int i = 0; i < template.length(); i++) {
             boolean escapes = template.charAt(i) == '\\' && i + 1 < template.length();
             int group = escapes ? "&123456789".indexOf(template.charAt(i + 1)) : -1;
+            int before = out.length();
             if (group >= 0) {
                 out.append(group <= match.groupCount() ? Objects.requireNonNullElse(match.group(group), "") : "");
             } else {
                 out.append(template.charAt(i));
             }
             i += group >= 0 || template.startsWith("\\\\", i) ? 1 : 0;
-            Errors.checkValueSize(out.length());
+            Errors.checkGrowth(before, out.length());
         }
     }
 

@@ -98,7 +98,7 @@ public final class SetFunctions {
     private static Datum integers(long first, long length, long step) {
         RowBuilder values = new RowBuilder();
         for (long i = 0; i < length; i++) {
-            Errors.checkValueSize(values.addWord(first + i * step).length());
+            Errors.checkGrowth(values.length(), values.addWord(first + i * step).length());
         }
         return Datum.of(values.toBytes());
     }
@@ -124,7 +124,7 @@ public final class SetFunctions {
         for (BigDecimal value = Numerics.decimal(a.get(0));
                 value.compareTo(last) != direction;
                 value = value.add(step)) {
-            Errors.checkValueSize(Numerics.of(value).addTo(values).length());
+            Errors.checkGrowth(values.length(), Numerics.of(value).addTo(values).length());
         }
         return Datum.of(values.toBytes());
     }
@@ -142,7 +142,7 @@ public final class SetFunctions {
         for (long value = a.word(0);
                 Long.compare(value, a.word(1)) != direction;
                 value = TimeFunctions.plusIn(zone, value, step)) {
-            Errors.checkValueSize(values.addWord(value).length());
+            Errors.checkGrowth(values.length(), values.addWord(value).length());
         }
         return Datum.of(values.toBytes());
     }

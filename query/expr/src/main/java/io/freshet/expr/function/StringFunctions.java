@@ -107,7 +107,7 @@ final class StringFunctions {
     static Datum concat(byte[]... parts) {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         for (byte[] part : parts) {
-            Errors.checkValueSize((long) out.size() + part.length);
+            Errors.checkGrowth(out.size(), (long) out.size() + part.length);
             out.writeBytes(part);
         }
         return Datum.of(out.toByteArray());

@@ -90,7 +90,7 @@ final class Walk {
         long others = passingBytes;
         return item -> {
             items.add(item);
-            Errors.checkValueSize((long) Long.BYTES * items.size());
+            Errors.checkGrowth(Long.BYTES * (items.size() - 1L), (long) Long.BYTES * items.size());
             keptBytes += 2 * Long.BYTES + passingBytes - others;
             Allowance.require(keptBytes);
             return false;

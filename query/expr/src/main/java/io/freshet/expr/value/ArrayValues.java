@@ -17,7 +17,7 @@ public final class ArrayValues {
     public static Datum of(List<Datum> elements) {
         RowBuilder row = new RowBuilder();
         for (Datum element : elements) {
-            Errors.checkValueSize(element.addTo(row).length());
+            Errors.checkGrowth(row.length(), element.addTo(row).length());
         }
         return Datum.of(row.toBytes());
     }

@@ -11,6 +11,8 @@ public final class Errors {
     /** The most bytes that a function may put in one value. */
     public static final int MAX_VALUE_BYTES = 64 << 20;
 
+    private static final int STEPS_OF_AN_ADDED_BYTE = 4;
+
     private Errors() {}
 
     public static SqlException invalidSyntax(String type, String text) {
@@ -50,13 +52,20 @@ public final class Errors {
 
     /** Refuses to build a value so large that it could exhaust a node's memory. */
     public static void checkValueSize(long bytes) {
+        checkGrowth(0, bytes);
+    }
+
+    /** Like {@link #checkValueSize}, for a value that is built piece by piece. Only its new bytes count as effort. */
+    public static void checkGrowth(long before, long bytes) {
         if (bytes > MAX_VALUE_BYTES) {
             throw limitExceeded("a computed value is larger than " + (MAX_VALUE_BYTES >> 20) + " MB");
         }
         // A value is copied once or twice while it is built.
         Allowance.require(2 * bytes);
-        if (bytes >= Effort.GATHERED_STEPS) {
-            Effort.spend(bytes);
+        long lots = bytes / Effort.GATHERED_STEPS - before / Effort.GATHERED_STEPS;
+        if (lots > 0) {
+            // A small piece costs more to make than to copy.
+            Effort.spend(lots * Effort.GATHERED_STEPS * (before == 0 ? 1 : STEPS_OF_AN_ADDED_BYTE));
         }
     }
 

@@ -129,8 +129,7 @@ final class JsonPathText {
     }
 
     private void add(JsonNode value) {
-        add(Jsonb.toDatum(value).text());
-        Errors.checkValueSize(out.length());
+        Errors.checkGrowth(out.length(), add(Jsonb.toDatum(value).text()).out.length());
     }
 
     private JsonPathText add(String text) {

@@ -101,6 +101,7 @@ public final class Jsonb {
     }
 
     private static void write(JsonNode node, UnaryOperator<BigDecimal> numbers, int depth, StringBuilder out) {
+        int before = out.length();
         if (depth > MAX_DEPTH) {
             throw Errors.limitExceeded("JSON is nested more than " + MAX_DEPTH + " deep");
         }
@@ -129,7 +130,7 @@ public final class Jsonb {
             }
             default -> out.append(node.asText());
         }
-        Errors.checkValueSize(out.length());
+        Errors.checkGrowth(before, out.length());
     }
 
     /** The string, if text can hold it. JSON's escapes can spell some that it can't. */
