@@ -45,8 +45,10 @@ If that lay before the place, the log was another, and the same question told `R
 A log only grows while one broker leads it, and a broker that starts gets a new epoch. So two logs part only where an epoch begins, and one record shows whether they share an epoch. The anchor keeps the first record's checksum
 for each of the last eight. The last epoch that is shared, and its end, give the exact offset.
 
-If the cleaner has taken both the anchor and that first record, it has been through all that was read. So each record that is left there was the last of its key, and the table must have just that row. Up to 256 kB of them are compared.
-Our first rule took any other row for proof of another log. But the cleaner goes by a key's bytes and the table by its value, so a later row proves nothing by itself.
+If the cleaner has taken both the anchor and that first record, it has been through all that was read. So each record that is left there was the last of its key, and the table must have just that row. They are compared 256 kB at a time, until one tells or 4 MB have not.
+Our first rule took any other row for proof of another log. But the cleaner goes by a key's bytes and the table by its value, so a later row proves nothing.
+We still let it count where no row agreed, and excused a missing row only while its table had a rule of expiry. A model testing the change stopped healthy sources by both (`hang/compaction-stops-a-source-that-has-lost-nothing.py`).
+The cursor now remembers which tables have ever had one.
 
 A timestamp can still show that a record is new, and no longer that it is old. It bounds the offset in one case: a broker that is put back with its memory, which keeps its epoch.
 
@@ -80,5 +82,5 @@ On release 0.5.0, `TopicLossesTest` fails for 9 of its 21 topics: two append tab
 
 - A `delete.retention.ms` that is lowered and raised again within one outage. The broker then has the same log and settings as if it had only been compacted: an empty offset was a delete in one history, and a record that was replaced in the other.
   Only the whole topic tells them apart, by a key of the table's that it no longer has. That would be a second reading after every outage with a cleaning, and proves nothing where retention removes keys too. It was not built.
-- Brokers that are put back, once retention or the cleaner has removed every record that differs. The log is then the one that a sound broker would have. In a table whose rows expire, a record with no row and no later timestamp proves nothing either.
+- Brokers that are put back, once retention or the cleaner has removed every record that differs. The log is then the one that a sound broker would have. Nor does a record prove anything if it is older than its key's row, or has no row in a table whose rows expire and is no later than all that were read.
 - A copy from more than eight epochs back is noticed, but `RESYNC` goes on from the start of the oldest epoch that it can tell is new, and its note says "or earlier".

@@ -45,7 +45,9 @@ All of a transaction is in the logs before any marker is. So when the stream com
 
 ## What it costs
 
-- A source whose producers' transactions keep overlapping stands still until it is given the option. So does one behind a busy producer from before Kafka 4.0, unless that writes to one partition. After a reconnection between cuts, that must also be the source's only one.
+- A source whose producers' transactions keep overlapping stands still until it is given the option. So does one behind a busy producer from before Kafka 4.0, unless that writes to one partition.
+- After a reconnection between cuts, and when a topic joins a source, nobody knows what was taken of the transactions that lie beyond the cut. The source waits until it has passed them all, be they only open.
+  We first forgot the topic that joins, which a model testing the change found (`wrong/new-table-shows-half-a-kafka-transaction.py`).
 - While one committed transaction is held back in part, the whole source waits.
 - A cut after transactional records takes one more round trip, and what arrived since it was read is fetched twice. Topics without transactions pay nothing. This was not timed.
 

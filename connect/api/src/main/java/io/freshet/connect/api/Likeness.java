@@ -5,8 +5,8 @@ public enum Likeness {
     SAME,
     /** It has an earlier put of the key, or another of that time. */
     DIFFERENT,
-    /** It has no row, as after expiry too; or a later one, as when the key is spelt in two ways. */
+    /** It has no row, as after expiry too. */
     MISSING,
-    /** Another lane has decided the key, or the put deletes one that it doesn't know. */
+    /** Another lane or a later put has decided the key, as when it is spelt in two ways; or the put deletes one that it doesn't know. */
     UNKNOWN
 }

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Fork {
     private static final int SURVIVOR_BYTES = 256 << 10;
+    private static final int MOST_FETCHES = 16;
 
     /** What a log's records show of a reign. */
     enum Kinship {
@@ -129,8 +130,11 @@ final class Fork {
     private Kinship bySurvivors(long start, long end) throws Unanswered, Stall {
         long last = Math.min(end - 1, anchor.offset());
         long from = start > last ? start : Math.max(start, firstAt(ListOffsetsRequest.EARLIEST_TIMESTAMP));
-        List<ConsumerRecord<byte[], byte[]>> survivors = new ArrayList<>();
-        for (long before = -1; survivors.isEmpty() && before < from && from <= last; ) {
+        Kinship kinship = Kinship.UNKNOWN;
+        for (long before = -1, left = MOST_FETCHES;
+                kinship == Kinship.UNKNOWN && before < from && from <= last && left > 0;
+                left--) {
+            List<ConsumerRecord<byte[], byte[]>> survivors = new ArrayList<>();
             before = from;
             PartitionData fetched = fetch(from, SURVIVOR_BYTES, IsolationLevel.READ_COMMITTED);
             try (Unpacker unpacker = new Unpacker(
@@ -144,9 +148,12 @@ final class Fork {
                     from = run.after().next();
                 }
             }
+            if (survivors.stream().anyMatch(record -> record.timestamp() > anchor.latestMillis())) {
+                return Kinship.FOREIGN;
+            }
+            kinship = survivors.isEmpty() ? Kinship.UNKNOWN : witness.judge(claim, survivors);
         }
-        boolean hasStranger = survivors.stream().anyMatch(record -> record.timestamp() > anchor.latestMillis());
-        return hasStranger ? Kinship.FOREIGN : survivors.isEmpty() ? Kinship.UNKNOWN : witness.judge(claim, survivors);
+        return kinship;
     }
 
     /** The first that reaches an offset. */

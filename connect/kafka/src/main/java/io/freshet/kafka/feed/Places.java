@@ -4,6 +4,7 @@ import io.freshet.connect.api.Cursor;
 import io.freshet.core.codec.Codec;
 import io.freshet.core.codec.Since;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -14,12 +15,14 @@ import org.jspecify.annotations.Nullable;
  * @param tables by their ids
  * @param copies the id of each, by its relation
  * @param mayHaveParts whether the tables may have part of a transaction
+ * @param expiring the relations of the upsert tables whose rows may ever have expired
  */
 public record Places(
         long resyncs,
         Map<Long, Place> tables,
         Map<Long, Long> copies,
-        @Since(8) @Nullable Boolean mayHaveParts) {
+        @Since(8) @Nullable Boolean mayHaveParts,
+        @Since(8) @Nullable List<Long> expiring) {
     private static final Codec<Places> CODEC = Codec.of(Places.class);
 
     public static Places of(Cursor cursor) {
@@ -27,7 +30,7 @@ public record Places(
     }
 
     static Places none(long resyncs) {
-        return new Places(resyncs, Map.of(), Map.of(), null);
+        return new Places(resyncs, Map.of(), Map.of(), null, null);
     }
 
     /** Whether a table has read all up to an offset. */

@@ -23,8 +23,7 @@ final class Producers {
 
     private final Map<Long, Taken> taken = new HashMap<>();
 
-    /** @param partition null if it is not known */
-    void add(Share share, @Nullable TopicPartition partition) {
+    void add(Share share, TopicPartition partition) {
         taken.merge(share.producer(), new Taken(share.epoch(), partition), Taken::and);
     }
 

@@ -1,6 +1,7 @@
 package io.freshet.kafka.feed;
 
 import io.freshet.catalog.Catalog;
+import io.freshet.catalog.Property;
 import io.freshet.connect.api.Change;
 import io.freshet.connect.api.Origin;
 import io.freshet.connect.api.Stall;
@@ -19,8 +20,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The tables of one connection, in step with the catalog and checked against their topics. It belongs to the connection's thread. */
@@ -36,6 +39,11 @@ final class Streams implements AutoCloseable {
     private final RandomGenerator random = new SecureRandom();
     private final List<TableStream> streams = new CopyOnWriteArrayList<>();
     private final Map<Long, Place> logged;
+
+    /** The relations of the upsert tables whose rows may ever have expired. Any thread may ask. */
+    private final Set<Long> expiring = new ConcurrentSkipListSet<>();
+
+    private boolean inheritsParts;
     private @Nullable Registry registry;
     private long resyncs;
     private long catalogVersion = -1;
@@ -46,8 +54,9 @@ final class Streams implements AutoCloseable {
         this.onChange = onChange;
         this.logged = new HashMap<>(logged.tables());
         this.resyncs = logged.resyncs();
-        this.wholeness = new Wholeness(
-                brokers, link.access.takesPartialTransactions(), Boolean.TRUE.equals(logged.mayHaveParts()));
+        this.wholeness = new Wholeness(brokers, link.access.takesPartialTransactions());
+        this.inheritsParts = Boolean.TRUE.equals(logged.mayHaveParts());
+        expiring.addAll(Objects.requireNonNullElse(logged.expiring(), List.of()));
     }
 
     /** Any thread may ask. */
@@ -67,11 +76,10 @@ final class Streams implements AutoCloseable {
     }
 
     Places places() {
-        Places places = new Places(
-                resyncs,
-                new TreeMap<>(),
-                new TreeMap<>(),
-                ClusterVersion.spoken() >= 8 ? Boolean.valueOf(wholeness.mayHaveParts()) : null);
+        noteExpiry();
+        Places places = ClusterVersion.spoken() >= 8
+                ? new Places(resyncs, new TreeMap<>(), new TreeMap<>(), wholeness.mayHaveParts(), List.copyOf(expiring))
+                : new Places(resyncs, new TreeMap<>(), new TreeMap<>(), null, null);
         for (TableStream stream : streams) {
             places.tables().put(stream.spec.table().id(), stream.place().storable());
             places.copies()
@@ -152,12 +160,22 @@ final class Streams implements AutoCloseable {
                 streams.remove(stream);
             }
         }
+        Set<String> earlier = new HashSet<>();
+        Set<String> joining = new HashSet<>();
         for (TableDef table : tables.readers()) {
-            if (find(table.id()).isEmpty()) {
+            boolean isOpen = find(table.id()).isPresent();
+            (isOpen || logged.containsKey(table.id()) ? earlier : joining)
+                    .add(TableSpec.of(table).topic());
+            if (!isOpen) {
                 tables = open(table, tables, notes);
             }
         }
-        wholeness.onOtherTopics();
+        Set<String> all = topics().stream().map(Brokers.Topic::name).collect(Collectors.toSet());
+        joining.removeAll(earlier);
+        boolean hasTaken = streams.stream().anyMatch(stream -> stream.place().serial() > 0);
+        wholeness.onOtherTopics(all, inheritsParts ? all : hasTaken ? joining : Set.of());
+        inheritsParts = false;
+        expiring.retainAll(tables.readers().stream().map(TableDef::relation).toList());
         resyncs = link.source.resyncs();
         catalogVersion = catalog.version();
         return Set.copyOf(tables.definitions()).equals(Set.copyOf(known.definitions()))
@@ -194,10 +212,26 @@ final class Streams implements AutoCloseable {
         Registry schemas = spec.needsRegistry() ? registryFor(table) : null;
         long bufferBytes = Math.clamp(
                 link.loop.mapMemoryBytes() / 4 / tables.readers().size(), LEAST_BUFFER_BYTES, MOST_BUFFER_BYTES);
-        Fetcher fetcher =
-                new Fetcher(brokers, topic, place, new Survivors(link, spec, errorsId, place), bufferBytes, onChange);
+        Fetcher fetcher = new Fetcher(
+                brokers,
+                topic,
+                place,
+                new Survivors(link, spec, errorsId, place, () -> mayHaveExpired(table)),
+                bufferBytes,
+                onChange);
         streams.add(new TableStream(link, brokers, spec, errorsId, topic, place, fetcher, wholeness, schemas));
         return tables;
+    }
+
+    private void noteExpiry() {
+        streams.stream()
+                .filter(stream -> stream.spec.isKeyed() && mayHaveExpired(stream.spec.table()))
+                .forEach(stream -> expiring.add(stream.spec.table().relation()));
+    }
+
+    private boolean mayHaveExpired(TableDef table) {
+        return expiring.contains(table.relation())
+                || Property.Expiry.of(table.relation(), link.host.catalog()).isPresent();
     }
 
     private Registry registryFor(TableDef table) throws Stall {

@@ -1,6 +1,5 @@
 package io.freshet.kafka.feed;
 
-import io.freshet.catalog.Property;
 import io.freshet.connect.api.Likeness;
 import io.freshet.connect.api.Stall;
 import io.freshet.kafka.decode.Registry;
@@ -10,6 +9,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -19,14 +19,16 @@ final class Survivors implements Fork.Witness, AutoCloseable {
     private final TableSpec spec;
     private final long errorsId;
     private final Place start;
+    private final BooleanSupplier mayHaveExpired;
     private @Nullable Registry registry;
 
     /** @param start the place that the log has */
-    Survivors(KafkaLink link, TableSpec spec, long errorsId, Place start) {
+    Survivors(KafkaLink link, TableSpec spec, long errorsId, Place start, BooleanSupplier mayHaveExpired) {
         this.link = link;
         this.spec = spec;
         this.errorsId = errorsId;
         this.start = start;
+        this.mayHaveExpired = mayHaveExpired;
     }
 
     /** Expiry explains a row that is missing. */
@@ -60,9 +62,7 @@ final class Survivors implements Fork.Witness, AutoCloseable {
         } catch (InterruptedException | ExecutionException _) {
             throw Stall.movingOn("table " + spec.table().qualifiedName() + " could not be compared with its topic");
         }
-        return kinshipOf(
-                found,
-                Property.Expiry.of(spec.table().relation(), link.host.catalog()).isPresent());
+        return kinshipOf(found, mayHaveExpired.getAsBoolean());
     }
 
     @Override

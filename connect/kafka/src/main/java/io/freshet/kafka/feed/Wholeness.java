@@ -2,9 +2,12 @@ package io.freshet.kafka.feed;
 
 import io.freshet.core.ClusterVersion;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -16,16 +19,18 @@ final class Wholeness implements AutoCloseable {
     private final Lookahead lookahead;
     private final Producers producers = new Producers();
 
-    /** Whether an earlier connection has taken part of a transaction, for all that is known. */
-    private boolean inheritsParts;
+    /** Any transaction that their logs now have beyond the cut may be the rest of one that was taken unseen, as by an earlier connection. */
+    private final Set<String> unsearched = new HashSet<>();
+
+    /** The last offset of those transactions. */
+    private final Map<TopicPartition, Long> toPass = new HashMap<>();
 
     private @Nullable Long splitSinceNanos;
     private volatile @Nullable String heldBack;
 
-    Wholeness(Brokers brokers, boolean isWaived, boolean inheritsParts) {
+    Wholeness(Brokers brokers, boolean isWaived) {
         this.lookahead = new Lookahead(brokers);
         this.isWaived = isWaived;
-        this.inheritsParts = inheritsParts;
     }
 
     void onTaken(String topic, Run run) {
@@ -34,13 +39,17 @@ final class Wholeness implements AutoCloseable {
         }
     }
 
-    void onOtherTopics() {
+    /** @param doubted those that may have the rest of a transaction which nobody has looked for there */
+    void onOtherTopics(Set<String> all, Set<String> doubted) {
         lookahead.forget();
+        unsearched.addAll(doubted);
+        unsearched.retainAll(all);
+        toPass.keySet().removeIf(partition -> !all.contains(partition.topic()));
     }
 
     /** Whether the log may have part of a transaction now. */
     boolean mayHaveParts() {
-        return isWaived || inheritsParts || !producers.isEmpty();
+        return isWaived || !unsearched.isEmpty() || !toPass.isEmpty() || !producers.isEmpty();
     }
 
     /** The stream has come to this cut. */
@@ -77,20 +86,26 @@ final class Wholeness implements AutoCloseable {
 
     private Optional<String> doubtOf(Cut cut, List<Brokers.Topic> topics) {
         lookahead.moveTo(cut);
-        if (inheritsParts || producers.restIn(lookahead.shares(), cut).isEmpty()) {
-            if (!lookahead.read(cut, topics)) {
-                return Optional.of("it has yet to find where its topics' transactions end");
+        boolean searches = unsearched.stream().anyMatch(cut.ends()::containsKey);
+        if ((searches || restIn(cut).isEmpty()) && !lookahead.read(cut, topics)) {
+            return Optional.of("it has yet to find where its topics' transactions end");
+        }
+        lookahead.shares().forEach((partition, shares) -> {
+            if (unsearched.contains(partition.topic())) {
+                shares.forEach(share -> toPass.put(partition, share.last()));
             }
-        }
-        Map<TopicPartition, Iterable<Share>> beyond = lookahead.shares();
-        if (inheritsParts) {
-            inheritsParts = false;
-            beyond.forEach((partition, shares) ->
-                    shares.forEach(share -> producers.add(share, beyond.size() == 1 ? partition : null)));
-        }
-        return producers
-                .restIn(beyond, cut)
+        });
+        unsearched.removeAll(cut.ends().keySet());
+        return restIn(cut)
                 .map(partition -> "an open transaction in partition " + partition.partition() + " of topic "
                         + partition.topic() + " may hold back part of a committed one");
+    }
+
+    private Optional<TopicPartition> restIn(Cut cut) {
+        toPass.entrySet().removeIf(last -> {
+            long[] ends = cut.endsOf(last.getKey().topic());
+            return last.getKey().partition() < ends.length && ends[last.getKey().partition()] > last.getValue();
+        });
+        return toPass.keySet().stream().findFirst().or(() -> producers.restIn(lookahead.shares(), cut));
     }
 }

@@ -48,7 +48,7 @@ class LossesTest {
     @Test
     void noWaitEndsWhileATopicIsGone() {
         Place stopped = Continuity.of(APPEND, readUpTo(5), null, false).place();
-        assertThat(new Places(0, Map.of(1L, stopped), Map.of(), null).hasPassed(1, 0, 0))
+        assertThat(new Places(0, Map.of(1L, stopped), Map.of(), null, null).hasPassed(1, 0, 0))
                 .isFalse();
         assertThat(Continuity.of(APPEND, stopped, topic("b", 0, 1, NEVER), false)
                         .place()

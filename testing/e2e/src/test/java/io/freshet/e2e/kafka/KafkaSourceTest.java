@@ -223,8 +223,20 @@ class KafkaSourceTest {
                 trial.sql("ALTER SOURCE strict RESYNC");
             }
 
+            trial.createTopic("fees", 1);
+            payer.beginTransaction();
+            payer.send(new ProducerRecord<>("fees", 0, null, bytes("{'n': -1}")));
+            payer.send(new ProducerRecord<>("moves", 1, null, bytes("{}")));
+            payer.commitTransaction();
+            trial.createSource("growing", "");
+            trial.sql("CREATE TABLE growing.fees (n int) WITH (topic = 'fees')");
+            eventually(() -> assertThat(trial.sql("TABLE growing.fees")).containsExactly("-1"));
+            trial.sql("CREATE TABLE growing.moves (n int) WITH (topic = 'moves', start = 'latest')");
+            trial.awaitState("growing", "streaming", "may hold back part");
+            trial.sql("DROP SOURCE growing CASCADE");
+
             other.abortTransaction();
-            eventually(() -> assertThat(trial.sql("TABLE moves")).containsExactlyInAnyOrder("7", "-100", "100"));
+            eventually(() -> assertThat(trial.sql("TABLE moves")).containsExactlyInAnyOrder("7", "-100", "100", ""));
         }
         trial.sql("DROP SOURCE strict CASCADE", "DROP SOURCE lax CASCADE");
     }

@@ -109,14 +109,16 @@ final class Stamps {
             return Likeness.UNKNOWN;
         } else if (stamp.word(TIME) > last.word(TIME)) {
             return Likeness.DIFFERENT;
-        } else if (stored == null) {
-            return sent == null ? Likeness.SAME : Likeness.MISSING;
+        }
+        boolean isOlder = stamp.word(TIME) < last.word(TIME);
+        if (stored == null) {
+            return sent == null ? Likeness.SAME : isOlder ? Likeness.UNKNOWN : Likeness.MISSING;
         }
         Slice columns = new Slice(stored.data(), stored.offset(), stored.length() - lastStamp.length());
         if (sent != null && Edits.complete(sent, stored, scratch).equals(columns)) {
             return Likeness.SAME;
         }
-        return stamp.word(TIME) < last.word(TIME) ? Likeness.MISSING : Likeness.DIFFERENT;
+        return isOlder ? Likeness.UNKNOWN : Likeness.DIFFERENT;
     }
 
     /** What is kept of a stored row's stamp once its key is gone. */

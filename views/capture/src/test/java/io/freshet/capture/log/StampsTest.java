@@ -3,6 +3,7 @@ package io.freshet.capture.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.connect.api.Edits;
+import io.freshet.connect.api.Likeness;
 import io.freshet.connect.api.StampedEdits;
 import io.freshet.core.Check;
 import io.freshet.core.row.RowBuilder;
@@ -69,6 +70,24 @@ class StampsTest {
                 .isEqualTo(FAILED);
         assertThat(notesAfter(List.of(first, new Put(0, 4, "second", 3), new Put(0, 5, null, 3))))
                 .isEqualTo("second");
+    }
+
+    @Test
+    void onlyAPutThatIsNotOlderShowsThatATableHasAnotherRow() {
+        Slice stored =
+                Slice.of(new RowBuilder().addWord(1).addText("kept").addWord(0).addWord(5));
+        assertThat(likenessOf("kept", 0, 5, stored)).isEqualTo(Likeness.SAME);
+        assertThat(likenessOf("other", 0, 5, stored)).isEqualTo(Likeness.DIFFERENT);
+        assertThat(likenessOf("kept", 0, 6, stored)).isEqualTo(Likeness.DIFFERENT);
+        assertThat(likenessOf("other", 0, 4, stored)).isEqualTo(Likeness.UNKNOWN);
+        assertThat(likenessOf("other", 1, 5, stored)).isEqualTo(Likeness.UNKNOWN);
+        assertThat(likenessOf("kept", 0, 5, null)).isEqualTo(Likeness.MISSING);
+    }
+
+    private static Likeness likenessOf(String notes, int lane, long time, @Nullable Slice stored) {
+        Slice stamp = Slice.of(new RowBuilder().addWord(lane).addWord(time));
+        return new Stamps()
+                .compare(TABLE, stamp, Slice.of(new RowBuilder().addWord(1).addText(notes)), stored, null);
     }
 
     private static String notesAfter(List<Put> puts) {
