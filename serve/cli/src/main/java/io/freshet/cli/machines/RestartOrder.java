@@ -16,9 +16,6 @@ import java.util.stream.Stream;
 
 /** Picks the nodes of a rolling restart that can go down together: those whose stand-ins are all ready, and stay up. */
 final class RestartOrder {
-    /** A JVM that starts takes two or three cores for some seconds, from the nodes that stand in for it. */
-    private static final int STARTS_ON_A_MACHINE = 3;
-
     private final List<NodeSpec> left;
     private final int machinesAtOnce;
     private final boolean hasStandbys;
@@ -98,7 +95,7 @@ final class RestartOrder {
                         .map(other -> other.role() == Role.WORKER ? "" : other.name())
                         .distinct()
                         .count()
-                > STARTS_ON_A_MACHINE;
+                > StartWaves.STARTS_ON_A_MACHINE;
     }
 
     /** Gateways go by themselves: their clients take long to move, and what was known of stand-ins would be stale by then. */

@@ -38,6 +38,9 @@ public final class Steering implements AutoCloseable {
     /** Long enough to copy a big source, or to build every view again. */
     private static final Duration LIMIT = Duration.ofHours(1);
 
+    /** How long nodes that are starting may keep the next from doing so. */
+    private static final Duration WAVE = Duration.ofSeconds(3);
+
     private static final Duration REMINDER = Duration.ofSeconds(10);
 
     private final ClusterFolder folder;
@@ -129,8 +132,19 @@ public final class Steering implements AutoCloseable {
     }
 
     private void startIfOurs(List<String> nodes) throws IOException {
-        if (admin.config().runsInOneFolder() && !cluster.isRunByOthers()) {
-            cluster.with(admin.config()).startStopped(nodes);
+        ClusterConfig config = admin.config();
+        if (!config.runsInOneFolder() || cluster.isRunByOthers()) {
+            return;
+        }
+        List<List<String>> waves = StartWaves.of(nodes.stream()
+                .filter(name -> cluster.processes().find(name).isEmpty())
+                .map(config::node)
+                .toList());
+        for (List<String> wave : waves) {
+            cluster.with(config).startStopped(wave);
+            if (!wave.equals(waves.getLast())) {
+                Poll.until(() -> admin.reports(wave).size() == wave.size(), WAVE);
+            }
         }
     }
 
