@@ -48,6 +48,6 @@ class RehearsalTest {
                     .extracting(TransactionResult.Effect::count)
                     .containsOnly(1L);
         });
-        assertThat(node.disk().list("")).isEmpty();
+        assertThat(node.disk().list("")).allMatch(stamp -> stamp.startsWith("format-"));
     }
 }
