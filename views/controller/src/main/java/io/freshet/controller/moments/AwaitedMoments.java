@@ -4,6 +4,7 @@ import io.freshet.controller.protocol.ControllerCalls;
 import io.freshet.controller.protocol.Schedule;
 import io.freshet.core.ClusterVersion;
 import java.time.Duration;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -21,9 +22,10 @@ final class AwaitedMoments {
     private Duration now = Duration.ZERO;
     private Duration reviewedAt = Duration.ZERO;
     private long lapsedUpTo;
+    private boolean hasNews;
 
     void mark(long seq) {
-        marks.put(seq, now);
+        hasNews |= marks.put(seq, now) == null && seq <= lapsedUpTo;
     }
 
     boolean contains(long seq) {
@@ -36,7 +38,7 @@ final class AwaitedMoments {
         }
     }
 
-    /** Lets time pass, and gives what the runs are to be told if a mark has lapsed. */
+    /** Lets time pass, and gives what the runs are to be told if a mark has lapsed, or has come back. */
     Optional<Schedule.StillAwaited> tick(Duration elapsed) {
         if (ClusterVersion.spoken() < 8) {
             return Optional.empty();
@@ -46,20 +48,21 @@ final class AwaitedMoments {
             return Optional.empty();
         }
         reviewedAt = now;
-        long[] lapsed = marks.entrySet().stream()
-                .filter(mark -> now.minus(mark.getValue()).compareTo(TERM) >= 0)
-                .mapToLong(mark -> mark.getKey())
-                .toArray();
-        if (lapsed.length == 0) {
+        for (var each = marks.entrySet().iterator(); each.hasNext(); ) {
+            Map.Entry<Long, Duration> mark = each.next();
+            if (now.minus(mark.getValue()).compareTo(TERM) >= 0) {
+                lapsedUpTo = Math.max(lapsedUpTo, mark.getKey());
+                hasNews = true;
+                each.remove();
+            }
+        }
+        if (!hasNews) {
             return Optional.empty();
         }
-        for (long seq : lapsed) {
-            marks.remove(seq);
-            lapsedUpTo = Math.max(lapsedUpTo, seq);
-        }
+        hasNews = false;
         return Optional.of(new Schedule.StillAwaited(
                 lapsedUpTo,
-                marks.headMap(lapsedUpTo).keySet().stream()
+                marks.headMap(lapsedUpTo, true).keySet().stream()
                         .mapToLong(Long::longValue)
                         .toArray()));
     }
