@@ -3,6 +3,7 @@ package io.freshet.source.expiry;
 import io.freshet.core.row.Effort;
 import io.freshet.core.row.Vector;
 import io.freshet.core.storage.Slice;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -10,11 +11,11 @@ import java.util.concurrent.Executor;
 
 /** The rows of one key, which cost their rollups too much for the leader's loop. Their shares are computed on another thread. */
 final class CostlyRows {
-    /** Some seconds, for all the rollups. The table's later rows wait as long. */
+    /** Some seconds, for each row and rollup. The table's later rows wait as long. */
     private static final int MOST_TURNS = 1024;
 
     private final List<Slice> rows;
-    private final Effort effort = new Effort(MOST_TURNS);
+    private final List<Effort> efforts = new ArrayList<>();
 
     /** By rollup, and then by row. */
     private final CompletableFuture<List<List<Optional<Folding.Shares>>>> shares;
@@ -23,12 +24,16 @@ final class CostlyRows {
     CostlyRows(List<Slice> rows, Vector[] columns, List<Folding> foldings, Executor pool) {
         this.rows = rows.stream().map(Slice::copy).toList();
         int count = rows.size();
-        Effort effort = this.effort;
         this.shares = CompletableFuture.supplyAsync(
                 () -> foldings.stream()
-                        .map(folding -> folding.evaluateEach(columns, count, effort))
+                        .map(folding -> folding.evaluateEach(columns, count, this::newEffort))
                         .toList(),
                 pool);
+    }
+
+    private Effort newEffort() {
+        efforts.add(new Effort(MOST_TURNS));
+        return efforts.getLast();
     }
 
     boolean isDone() {
@@ -37,7 +42,7 @@ final class CostlyRows {
 
     /** Once it is done, the steps of {@link Effort} that it took. */
     long spent() {
-        return effort.spent();
+        return efforts.stream().mapToLong(Effort::spent).sum();
     }
 
     boolean has(List<Slice> some) {

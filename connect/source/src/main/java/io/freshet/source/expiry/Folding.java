@@ -75,14 +75,14 @@ final class Folding {
      * The share of each row by itself, or nothing for one that passes a limit. It reads no table, so another thread may run it while the loop leaves
      * this rollup alone.
      */
-    List<Optional<Shares>> evaluateEach(Vector[] columns, int count, Effort effort) {
+    List<Optional<Shares>> evaluateEach(Vector[] columns, int count, Supplier<Effort> efforts) {
         List<Optional<Shares>> rows = new ArrayList<>();
         long room = MOST_STEP_BYTES;
         for (int at = 0; at < count; at++) {
             int only = at;
             Vector[] one =
                     Stream.of(columns).map(column -> column.repeat(only, 1)).toArray(Vector[]::new);
-            Optional<Shares> share = guarded(effort, () -> evaluate(one, 1))
+            Optional<Shares> share = guarded(efforts.get(), () -> evaluate(one, 1))
                     .map(found -> new Shares(
                             copyOf(found.counts),
                             found.values.stream().map(Folding::copyOf).toList()));
