@@ -7,14 +7,14 @@ Every writer should resume within 1 s, and commits' p99 be under 100 ms again wi
 
 ## What we had wrong
 
-- **The tables were not on the heap.** At this size `shipments` takes about 1.1 GB there, and a voter may keep 790 MB. So it spilled whatever the voter wished, and the primary searched RocksDB on its one loop.
+- **The tables were not on the heap.** At this size `shipments` takes about 1.1 GB there, by arithmetic, and a voter may keep 790 MB. So it spilled whatever the voter wished, and the primary searched RocksDB on its one loop.
 - **The worst commit is not the primary's.** It comes at the gateway's kill, and is the 2 s for which the driver must doubt a commit whose connection broke. Other commits then wait 0.6 s at most.
 - **The election is not slow.** It takes 10 to 30 ms once a follower has noticed, and 100 when the vote is split.
 - **Nor is the collector.** No node's pause in the second after a kill took over 20 ms.
 
 ## Where the time goes
 
-A *light* run has Lumen's 80,000 commits a second on 3 million rows, three views, and voters that keep 100 MB of their tables. It takes 7 cores, and these had a busy machine. The primary of `shipments`
+A *light* run has Lumen's 80,000 commits a second on 3 million rows, three views, and voters that keep 100 MB of their tables. Its nodes take 6 cores, and these runs had a busy machine. The primary of `shipments`
 gets 48,000 commits a second. The phases are from the logs, and from async-profiler on the new primary's loop.
 
 | After the kill, ms | Before | Now | The limit |
@@ -22,13 +22,13 @@ gets 48,000 commits a second. The phases are from the logs, and from async-profi
 | No commit is acknowledged | 125 to 240 | 125 to 140 | The kernel's closing of the sockets, and three rounds with a sync each, of about 2 ms |
 | ... of which the vote | 10 to 30 | not taken apart | |
 | Loading and linking classes, and first runs | About 120, 40 of them in the primary's constructor | not taken apart | None |
-| The loop's time in code that is interpreted or still profiled, in the first 600 ms | 40% | 20%, at full size | None |
+| The loop's time in code that is interpreted or still profiled, in the first 600 ms | 40% | 25%, at full size | None |
 | The worst commit | 540 to 720 | 235 to 320 | The silence, since the oldest commit goes first |
 | The first whole second whose p99 is under 100 ms | The third | The second | |
 
 The slowest commits were those that came during the silence and just after it. They waited behind a backlog that cold code worked off hardly faster than it grew.
 
-At full size, with a heap of 256 MB for 1.1 GB of tables, the new primary's loop ran 46% of the time. That is 9.5 µs a commit:
+At full size, with a heap of 256 MB for 1.1 GB of tables, the new primary's loop ran about half of the time. That is 10 µs a commit:
 
 | | Share of the loop |
 | --- | --- |
@@ -88,11 +88,11 @@ The seconds' p99s were 249, 61, 62, 147 and 58. The files were in the page cache
 
 ## Restarts, resizes and five voters
 
-Full Lumen on a quiet machine, one run each. The driver was late in the worst seconds, so these are rough. Commits whose connection broke are left out.
+Full Lumen on a quiet machine, one run each. The driver was late in the worst seconds, so these are rough. Commits whose connection broke are left out, but not from 0.5.0's figures.
 
 | Worst commit, ms | 0.5.0 | Now | Why |
 | --- | --- | --- | --- |
-| Rolling restart, up to its last gateway's return | 2,300 | 280 | The last voter of each source hands over to one that has just started. That one had its tables in files. This run had no rehearsal yet. |
+| Rolling restart, up to its last gateway's return | 2,300 | 280 | In 0.5.0 the p99 was over 1.2 s for 3 s at the handover of `shipments`, whose heir had its tables in files. This run had no rehearsal yet. |
 | Resize | 4,600 | 740, and otherwise 285 | The 740 was a flush of the whole disk. See below. 0.5.0's was not traced. |
 | Growing to five voters | 1,500 to 5,400 | 1,315, before the next change | Fourteen JVMs started at once, and took the cores for 3 s. The groups' elections took 50 ms each. |
 | Each group loses its leader and another voter | 800 | 160, and 425 as all return | |
