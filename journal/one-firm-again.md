@@ -10,3 +10,70 @@ One copy of Lumen and its driver fill half of 32 cores, and one machine has no l
 2. At three times Lumen as one firm, is p99 under 250 ms and the worst under 2 s, with right answers? Where do the bytes, packets and cores go?
 3. Do views and commits stay within 2 s while a machine, and then a zone, is lost and returns? Commits waited 13 to 15 s before. How much of that was the driver's own way of settling doubts?
 4. If three times holds, does ten times, and does it work off a minute's backlog?
+
+The machines were virtual, with AMD EPYC cores, in three zones with no added delay. Links and clients had TLS, settings were the defaults, and writers had pipelines of ten. A lost machine or zone was cut off, and later let back.
+Each machine first worked for 15 s while a timer was watched, and the worst fifth were given up.
+
+## Three times
+
+120,000 commits a second, 1,720 views and 36,000 subscribers, on 51 machines of 264 cores, and 18 more for the clients. It is one run of `e4fe891a9`, with the changes that became `b756f4bba` to `30085c4d5`.
+**It was valid**, the first on real machines to be so: the latest of the drivers' loops was 4.0 ms late at p99. All 546 recomputed answers were right, those that span the copies too, and no commit was lost, repeated or late.
+
+| 100 s with no fault | p50 | p99 | worst |
+| --- | --- | --- | --- |
+| Freshness, ms | 114 | **455** | 1,325 |
+| Commits, ms | 25 | 68 | 361 |
+
+| worst wait, s | views | commits | the lost gateways' subscribers | and their writers |
+| --- | --- | --- | --- | --- |
+| A machine with two primaries is lost, and returns | 1.0, and 0.9 | 0.8, and 0.6 | | |
+| A gateway's machine | 1.1 | 0.5 | **2.1** | 8.4 |
+| A worker's machine | 0.5 | 0.5 | | |
+| A zone is lost | **2.8** | 0.8 | **4.6** | 7.9 |
+| It returns after 35 s | **4.8** | 0.2 | | |
+
+A lost gateway's own writers wait 5 s for an answer, and then 2 s until a commit in doubt can no longer land. Both are the client's doing. They waited 13 s when the driver also looked up its doubts through the lost gateway.
+
+### Where the time goes
+
+| stage, ms | typical | slowest 1% |
+| --- | --- | --- |
+| moment | 14 | 33 |
+| gate | 5 | 29 |
+| compute | 11 | 116 |
+| exchange | 8 | 101 |
+| apply | 9 | 38 |
+| delivery | 3 | 33 |
+
+These add up to 50 ms. A commit also waits for the next moment, 20 ms on average, so about 70 ms is the least for the median with these stages.
+
+| role | machines × cores | its cores in all | a machine's idle cores | time lost to other guests: mean, worst | MB a second that each machine sent | the busiest thread ran, and waited for a core |
+| --- | --- | --- | --- | --- | --- | --- |
+| gateways | 18 × 4 | 21.3 | 1.3 | 10, 26% | 23 | 29, 33% |
+| workers | 9 × 8 | 14.5 | 5.7 | 14, **41%** | 12 | 34, 4% |
+| sources | 6 × 8 | 5.5 | 6.0 | 17, 25% | 12 | 37, 1% |
+| replicas | 6 × 4 | 4.3 | 2.9 | 12, 23% | 9 | |
+| stores | 9 × 4 | 3.5 | 3.1 | 15, **63%** | 8 | 34, 2% |
+| the clients | 3 × 8, 15 × 4 | 15.7 | 4.2, 1.8 | 8, 17% | 10, 2 | 30, 16% |
+
+The tunnels took 27 cores more. Replicas pushed the workers 51 MB a second in all, no link was full, and no worker was taken for sick.
+
+**The tail is workers that lose their cores to other guests.** The median second had a p99 of 232 ms. In the 20 seconds in which some worker's machine lost over half of its time it was 404, and in the others 215.
+Of all that was counted on all machines, the stolen time of one worker's went best with each second's p99, at a correlation of 0.52. A run of two key ranges is as slow as its slower machine,
+and its standby takes over only once it has been ahead for 0.8 s, which none was.
+
+*The 15 s of trial* picked out machines that were bad already, but foretold little: the two that later lost 41 and 63% had lost 1% and none.
+
+### The zone's return
+
+Its six gateways still had the subscriptions of 12,000 clients who had long gone elsewhere, since a close can't cross a cut either. Within a second of the return they moved 3,600 of those to gateways that had stayed.
+Each asked the store for the 35 s of history that its subscription had missed. [A returning gateway's own history is paced](lost-zone.md#the-runs), but such a recall was not.
+
+One shard's leader sent the gateways that had stayed three times their usual bytes, and its loop went from 27 to 84% busy. A refusal that took the other shards a moment took it 2.2 s. Its only live follower was the machine that lost 63% of its time,
+which may have added to that. The other two shards sent as many bytes, nearly all paced, with loops at 54%.
+
+| option | |
+| --- | --- |
+| Keep stale subscriptions with the returning owner for longer | A third of them were with stand-ins, which would then fetch every view whole. |
+| End subscriptions whose clients have acknowledged nothing for seconds | It would end those of a client whose own network comes back. |
+| **Pace a long recall like a long replay** | Chosen. It costs a subscriber that resumes after more than 100 steps: its history comes 128 KB at a time, with a rest as long as each round trip. |

@@ -8,7 +8,10 @@ import io.freshet.core.Moment;
 import io.freshet.core.SqlState;
 import io.freshet.mirror.Oracle.Kind;
 import io.freshet.mirror.Oracle.Where;
+import io.freshet.store.protocol.Feed;
+import io.freshet.store.rows.Batches;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -186,6 +189,34 @@ class SubscriptionTest {
         cluster.sim.network().heal();
 
         cluster.sim.runUntil(dispatcher::isCurrent, Duration.ofSeconds(5));
+    }
+
+    @Test
+    void historyForASubscriberThatWasLongAwayComesOnePieceAtATime() {
+        Dispatcher dispatcher = current(bulky, Where.ALL, Duration.ZERO);
+        dispatcher.disconnect();
+        cluster.runSeconds(15);
+        cluster.setWriting(false);
+        cluster.runSeconds(1);
+        cluster.read(2, bulky, Where.ALL);
+        Duration oneWay = Duration.ofMillis(5);
+        cluster.sim.network().setDelay(oneWay, oneWay);
+        List<Duration> sent = new ArrayList<>();
+        cluster.sim.network().omit((protocol, message) -> {
+            if (protocol.startsWith(Feed.PROTOCOL.name()) && message.length >= Batches.PIECE_BYTES) {
+                sent.add(cluster.sim.elapsed());
+            }
+            return false;
+        });
+
+        dispatcher.connect(2);
+        cluster.sim.runUntil(dispatcher::isCurrent, Duration.ofSeconds(5));
+
+        // The first goes before the store knows that there are many.
+        assertThat(sent).hasSizeGreaterThan(10);
+        for (int i = 2; i < sent.size(); i++) {
+            assertThat(sent.get(i).minus(sent.get(i - 1))).isGreaterThanOrEqualTo(oneWay.multipliedBy(4));
+        }
     }
 
     private Dispatcher current(ViewDef view, Where where, Duration interval) {

@@ -304,8 +304,9 @@ final class FeedSession implements Link.Listener<Feed.Request> {
             }
             items.add(item);
             bytes += byteSize(item);
-            if (follower.isFarBehind() ? busy.remove(follower) : farBehind.remove(follower)) {
-                (follower.isFarBehind() ? farBehind : busy).add(follower);
+            boolean isPaced = follower.isFarBehind(item);
+            if (isPaced ? busy.remove(follower) : farBehind.remove(follower)) {
+                (isPaced ? farBehind : busy).add(follower);
             }
         }
         return items;

@@ -4,7 +4,7 @@ import io.freshet.runtime.Env;
 import java.time.Duration;
 
 /**
- * The pace for a mirror that has been away: one bulk at a time, and then a rest for as long as that took to be consumed. A zone's gateways
+ * The pace for a mirror that has been away, or recalls history for subscribers that have: one bulk at a time, and then a rest for as long as that took to be consumed. A zone's gateways
  * all come back at once, each for a minute of every view's history. They must slow down as the leader's loop or link fills up, or the
  * steps of those that stayed would wait behind them.
  */
