@@ -38,6 +38,8 @@ producer, db = Producer(brokers), Cluster("--sources", "").connect(options="-c s
 db.execute(f"CREATE SOURCE k FROM KAFKA (brokers '{brokers.plain}')")
 assert balance("control", False) == [(0,)], "the control is wrong"
 got = balance("held", True)
-refused = "timeout" in str(got) and "part of a committed one" in str(attempt(db, "SELECT waiting_for FROM freshet.sources"))
+refused = "timeout" in str(got) and "part of a committed one" in str(
+    attempt(db, "SELECT waiting_for FROM freshet.sources")
+)
 assert isinstance(got, list) or refused, got
 verdict(got == [(0,)] or refused, f"the sum is {got}")
