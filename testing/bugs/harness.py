@@ -47,6 +47,11 @@ sys.excepthook = _not_reached
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
 
 
+def last_position(db):
+    """The number of a connection's last commit, without the label that can follow it."""
+    return int(db.info.parameter_status("freshet.last_commit").split(",")[0].split(":")[1])
+
+
 def verdict(holds, figure):
     """Ends the script. `holds` is true when the product did what it promises."""
     _clean()

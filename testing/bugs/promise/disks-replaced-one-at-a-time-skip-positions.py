@@ -13,7 +13,7 @@ import os
 import shutil
 import time
 
-from harness import Cluster, attempt, until, verdict
+from harness import Cluster, attempt, last_position, until, verdict
 
 cluster = Cluster("--sources", "a", "--workers", "1", memory_mb=3000)
 db = cluster.connect()
@@ -26,7 +26,7 @@ def commit():
     global rows
     rows += 1
     assert until(lambda: attempt(db, f"INSERT INTO a.t VALUES ({rows})") == [], 30)
-    position = int(db.info.parameter_status("freshet.last_commit").removeprefix("a:"))
+    position = last_position(db)
     if position != rows:
         verdict(False, f"commit {rows} got a:{position}; {cluster.logs_with('may have lost commits')} logged a loss")
     time.sleep(3)

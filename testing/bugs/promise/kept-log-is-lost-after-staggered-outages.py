@@ -11,7 +11,7 @@ With CONTROL=1, a-r1 is started 5 s before a-r2 is killed.
 import os
 import time
 
-from harness import Cluster, attempt, until, verdict
+from harness import Cluster, attempt, last_position, until, verdict
 
 cluster = Cluster("--sources", "a", "--workers", "2")
 db = cluster.connect()
@@ -41,6 +41,6 @@ else:
 write(20)
 cluster.freshet("start", second["name"])
 assert until(lambda: all(node["ready"] for node in cluster.nodes()), 60)
-head = int(db.info.parameter_status("freshet.last_commit").removeprefix("a:"))
+head = last_position(db)
 changes = attempt(db, f"SELECT count(*) FROM freshet.changes('a', 0, {head})")
 verdict(changes == [(head,)], f"{head} commits, and the changes give {changes}")

@@ -8,7 +8,7 @@ Got: 72000. Only the old primary had what the replicas lacked, so they copy the 
 
 import time
 
-from harness import Cluster, attempt, until, verdict
+from harness import Cluster, attempt, last_position, until, verdict
 
 cluster = Cluster("--sources", "a", "--workers", "2")
 db = cluster.connect()
@@ -22,7 +22,7 @@ end = time.monotonic() + 20
 while time.monotonic() < end:
     db.execute("UPDATE a.t SET n = n + 1")
     time.sleep(0.01)
-head = int(db.info.parameter_status("freshet.last_commit").removeprefix("a:"))
+head = last_position(db)
 primary = cluster.nodes(role="source", leader=True)[0]
 cluster.kill(primary)
 time.sleep(2)

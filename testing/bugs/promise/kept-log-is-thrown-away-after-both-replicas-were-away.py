@@ -10,7 +10,7 @@ Control: with one replica away, all of it is there.
 
 import time
 
-from harness import Cluster, attempt, until, verdict
+from harness import Cluster, attempt, last_position, until, verdict
 
 cluster = Cluster("--sources", "a", "--workers", "2")
 db = cluster.connect()
@@ -23,7 +23,7 @@ def write(seconds):
     while time.monotonic() < end:
         db.execute("UPDATE a.t SET n = n + 1")
         time.sleep(0.01)
-    return int(db.info.parameter_status("freshet.last_commit").split(":")[1])
+    return last_position(db)
 
 
 def trial(names):

@@ -11,7 +11,7 @@ import os
 import shutil
 import time
 
-from harness import Cluster, attempt, until, verdict
+from harness import Cluster, attempt, last_position, until, verdict
 
 cluster = Cluster("--sources", "a", "--workers", "2")
 db = cluster.connect()
@@ -21,7 +21,7 @@ end = time.monotonic() + 20
 while time.monotonic() < end:
     db.execute("UPDATE a.t SET n = n + 1")
     time.sleep(0.01)
-head = int(db.info.parameter_status("freshet.last_commit").removeprefix("a:"))
+head = last_position(db)
 
 
 def lose_disk(node):

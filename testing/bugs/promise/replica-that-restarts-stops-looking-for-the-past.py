@@ -12,7 +12,7 @@ import os
 import shutil
 import time
 
-from harness import Cluster, attempt, until, verdict
+from harness import Cluster, attempt, last_position, until, verdict
 
 cluster = Cluster("--sources", "a", "--workers", "1", memory_mb=3000)
 db = cluster.connect()
@@ -22,7 +22,7 @@ end = time.monotonic() + 20
 while time.monotonic() < end:
     db.execute("UPDATE a.t SET n = n + 1")
     time.sleep(0.01)
-head = int(db.info.parameter_status("freshet.last_commit").removeprefix("a:"))
+head = last_position(db)
 time.sleep(3)
 
 

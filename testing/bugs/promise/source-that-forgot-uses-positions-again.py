@@ -9,7 +9,7 @@ Got: it gets a position that was acknowledged before. The source's views stop an
 import shutil
 import time
 
-from harness import Cluster, attempt, until, verdict
+from harness import Cluster, attempt, last_position, until, verdict
 
 cluster = Cluster("--sources", "a", "--workers", "2")
 db = cluster.connect()
@@ -24,7 +24,7 @@ def insert(ids):
 
 
 def position():
-    return int(db.info.parameter_status("freshet.last_commit").removeprefix("a:"))
+    return last_position(db)
 
 
 assert insert(range(1, 11))

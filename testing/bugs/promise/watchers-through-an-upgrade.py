@@ -18,7 +18,7 @@ import urllib.request
 from collections import Counter
 
 import psycopg
-from harness import Cluster, release, until, verdict
+from harness import Cluster, last_position, release, until, verdict
 
 GATEWAYS = 4
 cluster = Cluster("--sources", "a,hr", "--workers", "2", memory_mb=8000, launcher=release("24d312d2"))
@@ -51,7 +51,7 @@ def write(source, pause):
             except psycopg.OperationalError:
                 connection, is_repeated = None, True
                 time.sleep(0.1)
-        position = int(connection.info.parameter_status("freshet.last_commit").split(":")[-1])
+        position = last_position(connection)
         past[source].append((position, is_repeated, tuple(rows)))
         time.sleep(pause)
 

@@ -11,7 +11,7 @@ import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import Cluster, attempt, verdict
+from harness import Cluster, attempt, last_position, verdict
 
 cluster = Cluster("--sources", "a", "--workers", "1", memory_mb=4000)
 cluster.connect().execute("CREATE TABLE a.done (id int PRIMARY KEY); CREATE TABLE a.busy (id serial PRIMARY KEY)")
@@ -26,7 +26,7 @@ def migrate(session):
     db, told = cluster.connect(1 + session % 2), []
     for number in range(session * 1000, session * 1000 + 60):
         if attempt(db, f"CREATE SCHEMA m{number}; INSERT INTO a.done VALUES ({number})") == []:
-            position = int(db.info.parameter_status("freshet.last_commit").removeprefix("a:"))
+            position = last_position(db)
             changes = f"SELECT new_row ->> 'id', table_name FROM freshet.changes('a', {position - 1}, {position})"
             told.append(db.execute(changes).fetchall() == [(str(number), "done")])
     return told

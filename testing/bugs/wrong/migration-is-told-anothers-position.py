@@ -9,7 +9,7 @@ Cause: `Definitions.land` gave the source's head after the rows had landed.
 import os
 import threading
 
-from harness import Cluster, attempt, verdict
+from harness import Cluster, attempt, last_position, verdict
 
 cluster = Cluster("--sources", "a", "--workers", "1", memory_mb=4000)
 db = cluster.connect()
@@ -26,6 +26,6 @@ for _ in range(0 if os.environ.get("BUG_CONTROL") else 4):
 wrong = 0
 for number in range(20):
     db.execute(f"CREATE SCHEMA m{number}; INSERT INTO a.done VALUES ({number})")
-    position = int(db.info.parameter_status("freshet.last_commit").removeprefix("a:"))
+    position = last_position(db)
     wrong += attempt(db, f"SELECT table_name FROM freshet.changes('a', {position - 1}, {position})") != [("done",)]
 verdict(not wrong, f"{wrong} of 20 migrations were told another's position")

@@ -10,12 +10,11 @@ Cause (read, and the control agrees): Continuity.skipUsedPositions takes the gre
     the gateway's testimony names the positions that were used.
 """
 
-import re
 import shutil
 import time
 
 from clocks import going_by
-from harness import SCRATCH, Cluster, attempt, until, verdict
+from harness import SCRATCH, Cluster, attempt, last_position, until, verdict
 
 VOTERS, rows = ["a-1", "a-2"], iter(range(1000))
 cluster = Cluster("--sources", "a", "--workers", "1", memory_mb=3500)
@@ -25,7 +24,7 @@ db.execute("CREATE TABLE a.t (id int PRIMARY KEY)")
 
 def commit():
     assert until(lambda: attempt(db, f"INSERT INTO a.t VALUES ({next(rows)})") == [], 40), attempt(db, "TABLE a.t")
-    return int(re.findall(r"\d+", db.execute("SHOW freshet.last_commit").fetchone()[0])[-1])
+    return last_position(db)
 
 
 def lose_commits(offset):
