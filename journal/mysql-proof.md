@@ -66,14 +66,14 @@ In two cases a server's log is a sound one's, and its rows are not.
 Its promotion then costs a snapshot. That reads all the log that the replica keeps, beside the stream. A server that is promoted unsearched is searched first, unless that is over a million transactions.
 
 **A crash after syncs were switched off unseen.** A server comes back with the setting of its files. We met that by a mistake in our test: under `--no-defaults` a server ignores what `SET PERSIST` wrote, which also explains
-[the replica that lost its `read_only`](mysql-source.md#a-replica-that-takes-writes). The setting is read with each batch. If the log has commits more than 2 s after the last that was taken, and then a crash, the tables that they wrote are copied.
-Copying them after every crash would cost a busy source a copy of its biggest tables each time.
+[the replica that lost its `read_only`](mysql-source.md#a-replica-that-takes-writes). The setting is read with each batch. If the log has commits that were not taken, and then a crash, the tables that they wrote are copied.
+So a crash under load costs a copy of the busy tables, and starts one that was under way again. To spare that, we first trusted a crash within 2 s of the last commit that was taken. A model testing the change lost a row in that window at its first try
+(`testing/bugs/wrong/mysql-that-crashes-just-after-it-stops-syncing-keeps-lost-rows.py`). InnoDB loses only its last transactions, so looking up the last one's rows would prove as much without a copy. That was not built.
 
 ## What is left
 
 - A replica that drifted by a write under `sql_log_bin = 0`, by a filter before the snapshot, or by a skip that it has purged, and is then promoted. Its log and settings are those of a sound replica, so only its rows tell the two apart.
   Reading them all is a copy, which a promotion is promised not to cost. `testing/bugs/wrong/promoted-mysql-replica-whose-skip-was-purged-goes-unnoticed.py` shows it.
-- Syncs that are switched off within the last moments before a crash, after the last batch and within 2 s of its last commit. We have no script that hits that window.
 
 ## The seeded test
 

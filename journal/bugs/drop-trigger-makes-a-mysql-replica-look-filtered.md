@@ -6,6 +6,6 @@
 
 **Cause.** A replica logs an empty transaction for it if the trigger isn't there, and the ledger counts empty ones to find filters.
 
-**Fix.** The statement counts as empty on every server, since it changes no table. It costs nothing.
+**Fix.** The statement counts as empty on every server, since it changes no table. It costs nothing. A first version had a pattern of its own, which missed two kinds of comment (`promise/commented-drop-trigger-makes-a-mysql-promotion-cost-a-copy.py`).
 
 **Tests.** `MysqlTablesTest.aTriggerThatWasNeverThereCostsAPromotionNoCopy` and `promise/drop-trigger-if-exists-makes-a-mysql-promotion-cost-a-copy.py`.

@@ -10,19 +10,14 @@ import io.freshet.mysql.server.Session;
 import io.freshet.mysql.server.Sessions;
 import io.freshet.mysql.server.Sighting;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Whether a server's history is the one that has been taken. It would stream on without a word, whatever it lacks. */
 record Lineage(Sighting server, PastLog log) {
     /** Nothing waits for more transactions than this to be searched. */
     private static final long MOST_SEARCHED = 1_000_000;
-
-    /** The setting is read with each batch, so a stream that had come so close to a crash has seen it then. */
-    private static final Duration JUST_BEFORE = Duration.ofSeconds(2);
 
     static final String SKIPPED = "the primary has skipped a transaction that the last snapshot has";
 
@@ -134,12 +129,11 @@ record Lineage(Sighting server, PastLog log) {
         if (!(then.isDurable() && now.isDurable()) && (last == null || crash != null)) {
             return new Verdict.Unknown("the primary has crashed, and may have lost rows that its log has");
         }
-        if (last == null
-                || crash == null
-                || Math.abs(crash.lastMicros() - last.micros()) < TimeUnit.MICROSECONDS.convert(JUST_BEFORE)) {
+        if (crash == null || crash.written().isEmpty()) {
             return sound;
         }
-        // The cursor keeps the run that crashed, since it is logged before the new copies are.
+        // The setting was last seen after the last batch. The cursor keeps the run that crashed, since it is logged
+        // before the new copies are.
         return new Verdict.Proved(new Place(place.taken(), last, ledger, then), crash);
     }
 

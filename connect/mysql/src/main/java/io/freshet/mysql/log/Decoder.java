@@ -169,7 +169,7 @@ public final class Decoder {
     private void onStatement(Event event) throws IOException, Stall, InterruptedException {
         Query query = Query.of(event);
         String text = query.raw();
-        isEmpty &= text.equals("BEGIN") || event.isVoid();
+        isEmpty = isEmpty && (text.equals("BEGIN") || event.isVoid());
         if (text.equals("BEGIN")) {
             hasBegun = true;
         } else if (text.equals("COMMIT")) {

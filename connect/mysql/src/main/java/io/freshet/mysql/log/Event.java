@@ -6,7 +6,6 @@ import io.freshet.mysql.server.Packets;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.regex.Pattern;
 
 /**
  * One record of a binary log. Its body is valid until the next is read.
@@ -45,8 +44,6 @@ record Event(int type, ByteBuffer body, boolean whole, int flags) {
     static final int HEADER_BYTES = 19;
     static final int TYPE_AT = 4;
     static final int LENGTH_AT = 9;
-
-    private static final Pattern DROP_TRIGGER = Pattern.compile("(?is)(\\s|/\\*.*?\\*/)*+DROP\\s+TRIGGER\\s+IF\\b");
 
     private static final int FLAGS_AT = 17;
     private static final int IGNORABLE = 0x80;
@@ -99,8 +96,15 @@ record Event(int type, ByteBuffer body, boolean whole, int flags) {
 
     /** Whether it ends a transaction that did nothing to any table. A replica logs no {@code DROP TRIGGER} of one that it lacks. */
     boolean isVoid() {
-        return says("COMMIT")
-                || (type == QUERY && DROP_TRIGGER.matcher(Query.of(this).raw()).lookingAt());
+        if (type != QUERY) {
+            return false;
+        }
+        String text = Query.of(this).raw();
+        return text.equals("COMMIT") || (!text.equals("BEGIN") && dropsTrigger(new Tokens(text, Tokens.Quoting.USUAL)));
+    }
+
+    private static boolean dropsTrigger(Tokens words) {
+        return words.is(0, "drop") && words.is(1, "trigger");
     }
 
     /** What is left of the body. */

@@ -21,9 +21,8 @@ public record PastLog(Session.Opener server) {
      * What a server logged after a place, and before it last crashed.
      *
      * @param written the tables of one database that those transactions changed
-     * @param lastMicros when the last of them was committed
      */
-    public record Crash(Gtids gtids, Set<String> written, long lastMicros) {}
+    public record Crash(Gtids gtids, Set<String> written) {}
 
     private interface Visitor {
         /** @param first the first of its events but for {@code BEGIN} */
@@ -79,22 +78,22 @@ public record PastLog(Session.Opener server) {
                 Optional<Crash> crash = Optional.empty();
                 Gtids gtids = Gtids.NONE;
                 Set<String> written = new HashSet<>();
-                long micros = 0;
+                boolean isNew = false;
                 for (boolean isOpen = false; ; ) {
                     Event event = log.next();
                     boolean closes = event.type() == Event.STOP || event.type() == Event.ROTATE;
                     if (isOpen && event.type() == Event.ROTATE && event.isMadeUp()) {
-                        crash = Optional.of(new Crash(gtids, Set.copyOf(written), micros));
+                        crash = Optional.of(new Crash(gtids, Set.copyOf(written)));
                     }
                     if (event.leadsTo(present)) {
                         return crash;
                     }
                     isOpen = event.type() == Event.FORMAT || (isOpen && !closes);
                     if (event.isHeader()) {
-                        Place.Stamp stamp = Header.of(event).stamp();
-                        gtids = gtids.union(Gtids.of(stamp.gtid()));
-                        micros = stamp.micros();
-                    } else if (event.type() == Event.TABLE_MAP) {
+                        Gtid gtid = Header.of(event).gtid();
+                        gtids = gtids.union(Gtids.of(gtid));
+                        isNew = !taken.has(gtid);
+                    } else if (event.type() == Event.TABLE_MAP && isNew) {
                         ByteBuffer body = event.body();
                         var _ = TableMap.numberIn(body);
                         if (TableMap.nameIn(body).equals(database)) {

@@ -16,6 +16,7 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.util.Arrays;
+import java.util.StringJoiner;
 import java.util.stream.IntStream;
 
 /** Reads one column's values, from a query's text and from the log's bytes. Both ways end in the same code, so they can't differ. */
@@ -31,8 +32,11 @@ final class Cell {
 
     private final Column column;
     private final boolean isNumeric;
+    private final boolean isForKeys;
 
-    Cell(Column column, SqlType type) {
+    /** @param isForKeys whether values that MySQL shows alike must differ */
+    Cell(Column column, SqlType type, boolean isForKeys) {
+        this.isForKeys = isForKeys;
         this.column = column;
         this.isNumeric = type.kind() == TypeKind.NUMERIC;
     }
@@ -110,20 +114,24 @@ final class Cell {
             }
             out.addText(column.labels().get((int) value - 1));
         } else if (column.kind() == Column.Kind.SET) {
-            StringBuilder members = new StringBuilder();
-            for (int bit = 0; bit < column.labels().size(); bit++) {
-                if ((value >>> bit & 1) == 1) {
-                    // MySQL writes no comma after an empty first member.
-                    members.append(members.isEmpty() ? "" : ",")
-                            .append(column.labels().get(bit));
-                }
-            }
-            out.addText(members.toString());
+            out.addText(membersOf(value));
         } else if (isNumeric) {
             (value >= 0 ? Numerics.of(value, 0) : Numerics.of(new BigDecimal(Long.toUnsignedString(value)))).addTo(out);
         } else {
             out.addWord(value);
         }
+    }
+
+    /** MySQL writes no comma after an empty first member, so two values have each such text. No label has a comma. */
+    private String membersOf(long value) {
+        StringJoiner members = new StringJoiner(",");
+        for (int bit = 0; bit < column.labels().size(); bit++) {
+            String label = column.labels().get(bit);
+            if ((value >>> bit & 1) == 1 && (isForKeys || !label.isEmpty() || members.length() > 0)) {
+                members.add(label);
+            }
+        }
+        return isForKeys && value != 0 && members.length() == 0 ? "," : members.toString();
     }
 
     private void addString(byte[] data, int at, int length, RowBuilder out) throws Unheld {

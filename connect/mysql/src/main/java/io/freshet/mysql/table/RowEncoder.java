@@ -26,6 +26,7 @@ public final class RowEncoder {
     private final int[] columns;
 
     private final Cell[] cells;
+    private final Cell[] keyCells;
     private final int[] keyPlaces;
 
     /** What writes each column's part of a key. Null for text, and for types by which no read finds rows. */
@@ -45,12 +46,8 @@ public final class RowEncoder {
         this.columns = IntStream.range(0, followed.columns().size())
                 .filter(column -> followed.columns().get(column).kind() != Column.Kind.LEFT_OUT)
                 .toArray();
-        this.cells = new Cell[columns.length];
-        Arrays.setAll(
-                cells,
-                place -> new Cell(
-                        followed.columns().get(columns[place]),
-                        table.columns().get(place).type()));
+        this.cells = cellsOf(followed, columns, false);
+        this.keyCells = cellsOf(followed, columns, true);
         this.keyPlaces = table.primaryKey().stream().mapToInt(Integer::intValue).toArray();
         this.forms = new @Nullable ValueType[columns.length];
         for (int place : keyPlaces) {
@@ -58,6 +55,15 @@ public final class RowEncoder {
         }
         this.starts = new int[followed.columns().size()];
         this.lengths = new int[starts.length];
+    }
+
+    private static Cell[] cellsOf(Followed followed, int[] columns, boolean areForKeys) {
+        return IntStream.range(0, columns.length)
+                .mapToObj(place -> new Cell(
+                        followed.columns().get(columns[place]),
+                        followed.table().columns().get(place).type(),
+                        areForKeys))
+                .toArray(Cell[]::new);
     }
 
     /** Takes a row of a query for the kept columns. */
@@ -103,9 +109,9 @@ public final class RowEncoder {
     private void addToKey(int place, RowBuilder out) throws Unheld {
         ValueType form = forms[place];
         if (form == null) {
-            add(place, out);
+            add(place, keyCells[place], out);
         } else {
-            add(place, keyValue.clear());
+            add(place, keyCells[place], keyValue.clear());
             out.addBytes(form.formatUtf8(Datum.decode(keyValue.data(), 0)));
         }
     }
@@ -126,7 +132,7 @@ public final class RowEncoder {
             int length = lengths[columns[place]];
             try {
                 requireRoom(length != Packets.TOO_LONG && before + length <= Edits.MOST_ROW_BYTES);
-                add(place, row);
+                add(place, cells[place], row);
                 // A value can grow as it is converted. A short one is kept, since its error would be no shorter.
                 requireRoom(row.length() <= Math.max(Edits.MOST_ROW_BYTES, before + SHORT_BYTES));
             } catch (Unheld e) {
@@ -138,14 +144,14 @@ public final class RowEncoder {
         return Slice.of(row);
     }
 
-    private void add(int place, RowBuilder out) throws Unheld {
+    private void add(int place, Cell cell, RowBuilder out) throws Unheld {
         int column = columns[place];
         if (lengths[column] == NULL) {
             out.addNull();
         } else if (metadata == null) {
-            cells[place].addText(data, starts[column], lengths[column], out);
+            cell.addText(data, starts[column], lengths[column], out);
         } else {
-            cells[place].addLogged(data, starts[column], lengths[column], metadata[column], out);
+            cell.addLogged(data, starts[column], lengths[column], metadata[column], out);
         }
     }
 

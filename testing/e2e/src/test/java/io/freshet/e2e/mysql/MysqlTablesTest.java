@@ -143,7 +143,7 @@ class MysqlTablesTest {
             shop.write(SMALL.formatted("t"));
             servers.second().catchUpWith(shop.primary);
             shop.follow(servers.second()).assertSame("SELECT id FROM $.t");
-            shop.write("/* a migration */ drop trigger if exists audit");
+            shop.write("-- A migration.\ndrop trigger if exists audit", "/*!50032 DROP TRIGGER IF EXISTS audit */");
             shop.assertSame("SELECT id FROM $.t");
             servers.second().catchUpWith(shop.primary);
             promote(shop);
@@ -154,18 +154,32 @@ class MysqlTablesTest {
 
     /** Whether the crash takes the row is up to InnoDB's timer, so here a write that is not logged stands in for that. */
     @Test
-    void aTableIsCopiedIfItWasWrittenUnseenBeforeACrash() throws InterruptedException {
+    void aTableIsCopiedIfItWasWrittenUnseenBeforeACrash() {
         try (Shop shop = new Shop("crashed", servers.first())) {
-            shop.write(SMALL.formatted("t"), SMALL.formatted("idle"), "FLUSH TABLES");
+            shop.write(SMALL.formatted("t"), SMALL.formatted("idle"));
             shop.follow().assertSame("SELECT id FROM $.t");
             Runnable resume = shop.withholdLog();
-            TimeUnit.MILLISECONDS.sleep(2100);
             shop.write("INSERT INTO t VALUES (2, 'lost')", "SET sql_log_bin = 0; DELETE FROM t WHERE id = 2");
             shop.primary.kill();
             shop.primary.start();
             resume.run();
             shop.assertSame("SELECT id FROM $.t");
             assertThat(Shop.logged(".*Copying table idle of source crashed .*")).isEmpty();
+        }
+    }
+
+    @Test
+    void keysThatDifferOnlyByASetsEmptyMemberAreTwoRows() {
+        try (Shop shop = new Shop("flagged", servers.first())) {
+            String rows = "INSERT INTO t VALUES (%1$d, 0, 10), (%1$d, 1, 20), (%1$d, 2, 30), (%1$d, 3, 40)";
+            shop.write(
+                    "CREATE TABLE t (id int, flags set('', 'cold'), kg int, PRIMARY KEY (id, flags))",
+                    rows.formatted(1));
+            shop.follow().assertSame("SELECT id, flags, kg FROM $.t");
+            run("CREATE MATERIALIZED VIEW flagged_v AS TABLE flagged.t");
+            shop.write(rows.formatted(2), "DELETE FROM t WHERE id = 1 AND kg IN (20, 30)");
+            shop.assertSame("SELECT id, flags, kg FROM $.t");
+            assertThat(shop.read("TABLE flagged_v")).containsExactlyInAnyOrderElementsOf(shop.write("TABLE t"));
         }
     }
 
