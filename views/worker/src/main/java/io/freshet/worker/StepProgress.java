@@ -15,6 +15,14 @@ final class StepProgress {
     /** A step with fewer rows isn't long for its input, and may be stuck where a standby would not be. */
     private static final int BIG_ROWS = 5000;
 
+    /** Under a heavy load every step has more than that. One is then big only if it has so many times the usual rows. */
+    private static final int BIG_TIMES_USUAL = 4;
+
+    /** Only quicker steps count toward the usual rows, and each for this little, so that a backlog's leaps stay big. */
+    private static final long USUAL_NANOS = Duration.ofMillis(200).toNanos();
+
+    private static final double USUAL_WEIGHT = 0.05;
+
     /**
      * A million rows may take 2 s. A standby that joins in, overtakes and then sends the whole step again needs about a second more, so it
      * can improve only on a holder that is slower than this.
@@ -46,6 +54,7 @@ final class StepProgress {
     private final LongSupplier work;
     private long workSeen;
     private long workedNanos;
+    private double usualRows;
 
     /** {@code work} grows while the run gets on with a step. */
     StepProgress(LongSupplier work) {
@@ -69,6 +78,9 @@ final class StepProgress {
     /** The step to this version has been delivered, so the later ones can begin. */
     void computed(long version, long nowNanos) {
         for (Step step : steps) {
+            if (step.to == version && nowNanos - step.beganNanos < USUAL_NANOS) {
+                usualRows += USUAL_WEIGHT * (step.rows - usualRows);
+            }
             step.isComputed = step.to <= version;
             step.beganNanos = step.isComputed ? step.beganNanos : nowNanos;
         }
@@ -96,7 +108,7 @@ final class StepProgress {
         if (step == null || nowNanos - step.beganNanos < LONG_NANOS) {
             return Optional.empty();
         }
-        boolean keepsPace = step.rows >= BIG_ROWS
+        boolean keepsPace = step.rows >= Math.max(BIG_ROWS, BIG_TIMES_USUAL * usualRows)
                 && nowNanos - workedNanos <= PASS_NANOS
                 && nowNanos - step.beganNanos <= PASS_NANOS + step.rows * NANOS_A_ROW;
         return Optional.of(new Report(step.from, step.to, !step.isComputed && !keepsPace));

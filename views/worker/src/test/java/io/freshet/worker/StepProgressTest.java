@@ -23,6 +23,20 @@ class StepProgressTest {
         assertThat(progress.report(_ -> true, 2000 * MS)).contains(new StepProgress.Report(1, 2, late));
     }
 
+    @ParameterizedTest
+    @CsvSource({"20000, true", "200000, false"})
+    void aStepOfTheUsualSizeGetsNoGraceHoweverHeavyTheLoad(int rows, boolean late) {
+        long now = 0;
+        for (int version = 1; version <= 100; version++, now += 40 * MS) {
+            progress.released(version - 1, version, now);
+            progress.inputTaken(version, 20_000, now);
+            progress.computed(version, now + 30 * MS);
+        }
+        progress.released(100, 101, now);
+        progress.inputTaken(101, rows, now);
+        assertThat(progress.report(_ -> false, now + 300 * MS)).contains(new StepProgress.Report(100, 101, late));
+    }
+
     @Test
     void workThatGoesOnAfterTheLastInputKeepsAStepInTime() {
         progress.released(1, 2, 0);
