@@ -23,6 +23,11 @@ public interface Pool {
         return false;
     }
 
+    /** The share of the CPU time that the machine has lately asked for, and its host has withheld. Any thread may ask. */
+    default double stolenShare() {
+        return 0;
+    }
+
     /** Has the task run, never inside this call. Any thread may call it. */
     void execute(Priority priority, Runnable task);
 }

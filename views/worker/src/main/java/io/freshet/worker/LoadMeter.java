@@ -124,7 +124,8 @@ final class LoadMeter {
                 Math.max(filledRows, scannedRows),
                 shares,
                 wasSteady && (isFull || capacity.isBusyWith(cores)) ? operators.half(isFull) : List.of(),
-                (isCatchingUp && ClusterVersion.spoken() >= 8) ? true : null);
+                (isCatchingUp && ClusterVersion.spoken() >= 8) ? true : null,
+                ClusterVersion.spoken() >= 8 ? env.pool().stolenShare() : null);
         wasLevel = isLevel;
         readAt = now;
         cpuBefore = cpu;

@@ -37,6 +37,7 @@ final class ThreadPool implements Pool {
 
     private final int threads = Runtime.getRuntime().availableProcessors();
     private final MachineLoad load = new MachineLoad();
+    private final StolenTime stolen = new StolenTime();
     private final Executor guard;
     private final ThreadPoolExecutor prompt;
     private final ThreadPoolExecutor bulk;
@@ -65,6 +66,11 @@ final class ThreadPool implements Pool {
     @Override
     public boolean isCrowded() {
         return load.isCrowded();
+    }
+
+    @Override
+    public double stolenShare() {
+        return stolen.share();
     }
 
     @Override

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param filledRows the rows of its snapshot that it has read
  * @param half if it has outgrown its worker, views that would take about half of its cost to another group. There may be none.
  * @param isCatchingUp true if it speaks for a run that publishes, is seconds behind its replicas, and is not falling further behind; else null
+ * @param stolenShare how much of the CPU time that its machine asks for goes to other guests of the same host
  */
 public record RangeLoad(
         double cores,
@@ -33,8 +34,9 @@ public record RangeLoad(
         long filledRows,
         ViewShares shares,
         List<Long> half,
-        @Since(8) @Nullable Boolean isCatchingUp) {
+        @Since(8) @Nullable Boolean isCatchingUp,
+        @Since(8) @Nullable Double stolenShare) {
     /** That of a range which has yet to report. */
-    public static final RangeLoad UNKNOWN =
-            new RangeLoad(0, 0, 0, 0, 0, 0, Long.MAX_VALUE, 0, List.of(), false, 0, ViewShares.NONE, List.of(), null);
+    public static final RangeLoad UNKNOWN = new RangeLoad(
+            0, 0, 0, 0, 0, 0, Long.MAX_VALUE, 0, List.of(), false, 0, ViewShares.NONE, List.of(), null, null);
 }

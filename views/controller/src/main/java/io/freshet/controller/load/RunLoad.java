@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * What one run of a group costs. Its views share their operators, so the cost is theirs together.
@@ -29,6 +30,14 @@ public record RunLoad(
 
     public long rowsPerSecond() {
         return ranges.stream().mapToLong(range -> range.load().rowsPerSecond()).sum();
+    }
+
+    /** That of its worst machine, since its ranges go in lockstep. */
+    public double stolenShare() {
+        return ranges.stream()
+                .mapToDouble(range -> Objects.requireNonNullElse(range.load().stolenShare(), 0.0))
+                .max()
+                .orElse(0);
     }
 
     public long stateBytes() {

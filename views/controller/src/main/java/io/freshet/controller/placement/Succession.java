@@ -21,6 +21,17 @@ public final class Succession {
 
     private static final int MOST_DOUBLINGS = 6;
 
+    /**
+     * A holder whose machine loses this share of its time to other guests, and twice as much as a standby's, is not sick. But its slowest steps
+     * take several times as long, and such spells last for minutes. See journal/one-firms-input.md.
+     */
+    private static final double STARVED_SHARE = 0.15;
+
+    private static final Duration STARVED_WAIT = Duration.ofSeconds(3);
+
+    /** A primary that loses this much more than the holder leaves it the leases. */
+    private static final double NOTABLY_MORE_STOLEN = 0.05;
+
     private static final class Claim {
         Duration dueAt = FIRST_WAIT;
         Duration waited = Duration.ZERO;
@@ -30,9 +41,13 @@ public final class Succession {
 
     private final Map<Long, Claim> primaries = new HashMap<>();
 
+    /** For how long each holder has been starved beside a standby. */
+    private final Map<Long, Duration> starved = new HashMap<>();
+
     /** Lets time pass for the primaries that are ready but stand by. */
     public void tick(List<Group> groups, Duration elapsed) {
         Set<Long> present = new HashSet<>();
+        Set<Long> stillStarved = new HashSet<>();
         for (Group group : groups) {
             group.members().forEach(member -> present.add(member.run().id()));
             Member primary = group.primary();
@@ -41,11 +56,18 @@ public final class Succession {
                 claim.dueAt = WAIT_AFTER_LOSS.multipliedBy(1L << Math.min(claim.losses++, MOST_DOUBLINGS));
             }
             claim.leased = primary.health().leased();
-            claim.waited = primary.health().isReady() && !primary.health().sick() && !claim.leased
+            Member speaker = group.speaker();
+            boolean isWorseOff = primary.load().stolenShare() >= speaker.load().stolenShare() + NOTABLY_MORE_STOLEN;
+            claim.waited = primary.health().isReady() && !primary.health().sick() && !claim.leased && !isWorseOff
                     ? claim.waited.plus(elapsed)
                     : Duration.ZERO;
+            if (speaker.health().leased() && calmerThan(speaker, group).isPresent()) {
+                starved.merge(speaker.run().id(), elapsed, Duration::plus);
+                stillStarved.add(speaker.run().id());
+            }
         }
         primaries.keySet().retainAll(present);
+        starved.keySet().retainAll(stillStarved);
     }
 
     /** The run of the group that should take the leases now, if any. */
@@ -67,7 +89,23 @@ public final class Succession {
         return group.successorOf(speaker)
                 .filter(next -> next.health().isReady())
                 .or(() -> reliefFor(speaker, group))
+                .or(() -> hasStarvedForLong(speaker) ? calmerThan(speaker, group) : Optional.empty())
                 .map(Member::run);
+    }
+
+    private boolean hasStarvedForLong(Member holder) {
+        return starved.getOrDefault(holder.run().id(), Duration.ZERO).compareTo(STARVED_WAIT) >= 0;
+    }
+
+    private static Optional<Member> calmerThan(Member holder, Group group) {
+        double stolen = holder.load().stolenShare();
+        return stolen < STARVED_SHARE || !group.carried().isEmpty()
+                ? Optional.empty()
+                : group.staying().stream()
+                        .filter(other -> other.isMeasured()
+                                && !other.health().sick()
+                                && 2 * other.load().stolenShare() <= stolen)
+                        .findFirst();
     }
 
     private static Optional<Member> reliefFor(Member holder, Group group) {

@@ -73,6 +73,8 @@ final class FakeCluster {
     /** Whether the holders say that they are catching up. */
     boolean hasBacklog;
 
+    final Map<WorkerId, Double> stolenShares = new HashMap<>();
+
     int runsStarted;
 
     private final Workers workers = new Workers(0, Duration.ofSeconds(3), Duration.ZERO);
@@ -232,7 +234,8 @@ final class FakeCluster {
                 0,
                 ViewShares.NONE,
                 capacity.isBusyWith(used) ? apart : List.of(),
-                hasBacklog ? true : null);
+                hasBacklog ? true : null,
+                stolenShares.get(worker));
     }
 
     private RangeReport reportOf(Run run) {

@@ -127,6 +127,29 @@ class RebalancingTest {
                 .allMatch(group -> group.runs(RunHealth::isReady).size() >= 2);
     }
 
+    @Test
+    void theLeasesStayAwayFromAMachineForAsLongAsItsHostStarvesIt() {
+        addMachines(2, 1, 1);
+        cluster.createView(10, 0);
+        cluster.run(10 * TICKS_A_SECOND);
+        Run primary = cluster.holders().getFirst();
+        cluster.alive.forEach(worker -> cluster.stolenShares.put(worker, 0.25));
+        cluster.stolenShares.put(primary.workers().getFirst(), 0.4);
+        runSeconds(10);
+        assertThat(cluster.holders()).as("while both are starved").containsExactly(primary);
+
+        cluster.stolenShares.replaceAll((_, share) -> share - 0.2);
+        runSeconds(3);
+        for (int second = 0; second < 60; second++) {
+            runSeconds(1);
+            assertThat(cluster.holders()).doesNotContain(primary);
+        }
+        cluster.stolenShares.clear();
+        runSeconds(16);
+        assertThat(cluster.holders()).containsExactly(primary);
+        assertThat(cluster.runsStarted).isEqualTo(2);
+    }
+
     private WorkerId aStandbysWorker() {
         Set<WorkerId> holding = cluster.holders().stream()
                 .flatMap(run -> run.workers().stream())
