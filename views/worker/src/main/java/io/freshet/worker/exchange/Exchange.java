@@ -156,7 +156,7 @@ public final class Exchange {
                         listener.onProgress();
                     }
                 }
-                case Message.Hello _ -> {}
+                case Message.Hello _, Message.Packed _ -> {}
             }
         }
 

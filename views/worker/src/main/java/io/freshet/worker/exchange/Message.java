@@ -1,6 +1,8 @@
 package io.freshet.worker.exchange;
 
 import io.freshet.core.codec.Tag;
+import io.freshet.core.storage.Slice;
+import io.freshet.runtime.disk.Lz4;
 import io.freshet.runtime.net.Protocol;
 import java.util.List;
 
@@ -23,4 +25,27 @@ sealed interface Message {
     /** To range 0. */
     @Tag(4)
     record Output(List<SliceOutput> pieces) implements Message {}
+
+    /** Another message, compressed. An update's two rows are nearly alike, so rows shrink well. */
+    @Tag(5)
+    record Packed(int plainBytes, byte[] compressed) implements Message {
+        /** A shorter message fits a packet or two as it is. */
+        private static final int LEAST_BYTES = 2 << 10;
+
+        /** Only huge rows make a longer one, and they would hold the loop. */
+        private static final int MOST_BYTES = 8 << 20;
+
+        static Message ifWorthIt(Message message) {
+            long bytes = PROTOCOL.requests().lengthUpTo(message, MOST_BYTES);
+            if (bytes < LEAST_BYTES || bytes >= MOST_BYTES) {
+                return message;
+            }
+            byte[] plain = PROTOCOL.requests().encode(message);
+            return new Packed(plain.length, Lz4.compress(Slice.of(plain)));
+        }
+
+        Message unpack() {
+            return PROTOCOL.requests().decode(Lz4.decompress(compressed, plainBytes));
+        }
+    }
 }

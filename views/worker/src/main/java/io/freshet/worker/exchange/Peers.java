@@ -31,6 +31,9 @@ final class Peers {
     private static final class Peer {
         long redialMillis = FIRST_REDIAL_MILLIS;
 
+        /** On one machine, bytes cost less than compressing them. */
+        boolean isNear;
+
         @Nullable
         Link<Message> link;
     }
@@ -77,7 +80,8 @@ final class Peers {
     }
 
     void send(int range, Message message) {
-        Check.notNull(peer(range).link, "a link that is up").send(message);
+        Peer peer = peer(range);
+        Check.notNull(peer.link, "a link that is up").send(peer.isNear ? message : Message.Packed.ifWorthIt(message));
     }
 
     boolean isWritable(int range) {
@@ -130,7 +134,7 @@ final class Peers {
             } else if (message instanceof Message.Hello(int from, Routing theirs)) {
                 routing.differenceOf(theirs).ifPresentOrElse(this::refuse, () -> greet(from));
             } else {
-                listener.onMessage(range, message);
+                listener.onMessage(range, message instanceof Message.Packed packed ? packed.unpack() : message);
             }
         }
 
@@ -156,6 +160,10 @@ final class Peers {
             range = from;
             greeted = true;
             peer.link = link;
+            peer.isNear = env.config()
+                    .find(workers.get(from))
+                    .filter(node -> node.machine().equals(env.self().machine()))
+                    .isPresent();
             linked++;
             listener.onProgress();
         }

@@ -1,5 +1,6 @@
 package io.freshet.worker.exchange;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.sim.SimClusters;
@@ -7,6 +8,7 @@ import io.freshet.sim.Simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -17,6 +19,7 @@ class PeersTest {
 
     private final Simulation sim = new Simulation(1, SimClusters.of(List.of(), 0, 2, 0));
     private final List<String> heard = new ArrayList<>();
+    private final List<Message> messages = new ArrayList<>();
 
     static Stream<Arguments> others() {
         return Stream.of(
@@ -39,6 +42,18 @@ class PeersTest {
         assertThat(heard.getFirst()).contains(expected);
     }
 
+    @Test
+    void manyRowsGoToAnotherMachineCompressed() {
+        Peers first = start(0, USUAL);
+        start(1, USUAL);
+        sim.runUntil(first::areAllLinked);
+        byte[] rows = "an old row, and a new row much like it".repeat(1000).getBytes(UTF_8);
+        first.send(1, new Message.Rows(List.of(rows, new byte[0])));
+        sim.runUntil(() -> !heard.isEmpty());
+        assertThat(((Message.Rows) messages.getFirst()).bySlice()).containsExactly(rows, new byte[0]);
+        assertThat(sim.node("worker-2").usage().counts().receivedBytes()).isLessThan(rows.length / 10);
+    }
+
     private Peers start(int range, Routing routing) {
         List<String> workers = List.of("worker-1", "worker-2");
         return new Peers(
@@ -46,6 +61,7 @@ class PeersTest {
                     @Override
                     public void onMessage(int from, Message message) {
                         heard.add("rows");
+                        messages.add(message);
                     }
 
                     @Override
