@@ -47,18 +47,11 @@ public final class ChannelFile implements ScratchFile {
 
     private final Path path;
     private final FileChannel channel;
-    private final WriteBack writeBack;
-    private long appended;
 
     /** Rises with each slow read, and falls with each other. A lost update does no harm. */
     private int coldness;
 
     public ChannelFile(Path path) throws IOException {
-        this(path, WriteBack.SHARED);
-    }
-
-    ChannelFile(Path path, WriteBack writeBack) throws IOException {
-        this.writeBack = writeBack;
         this.path = path;
         this.channel = FileChannel.open(path, CREATE, READ, WRITE);
     }
@@ -79,10 +72,6 @@ public final class ChannelFile implements ScratchFile {
             }
         } catch (IOException e) {
             throw new DiskException("cannot write " + path + ": " + e, e);
-        }
-        long piece = appended - appended % WriteBack.PIECE_BYTES;
-        for (appended += length; piece + WriteBack.PIECE_BYTES <= appended; piece += WriteBack.PIECE_BYTES) {
-            writeBack.onPiece(path, piece);
         }
     }
 

@@ -35,8 +35,6 @@ final class ThreadPool implements Pool {
         STARTER.prestartCoreThread();
     }
 
-    private static final ScopedValue<Boolean> IS_SPARE = ScopedValue.newInstance();
-
     private final int threads = Runtime.getRuntime().availableProcessors();
     private final MachineLoad load = new MachineLoad();
     private final StolenTime stolen = new StolenTime();
@@ -82,19 +80,12 @@ final class ThreadPool implements Pool {
             case BULK -> bulk;
             case SPARE -> spare;
         };
-        Runnable guarded = priority == Priority.SPARE
-                ? () -> ScopedValue.where(IS_SPARE, true).run(() -> guard.execute(task))
-                : () -> guard.execute(task);
+        Runnable guarded = () -> guard.execute(task);
         boolean isTaken = (priority == Priority.PROMPT || chosen.getPoolSize() == chosen.getCorePoolSize())
                 && chosen.getQueue().offer(guarded);
         if (!isTaken) {
             STARTER.execute(() -> chosen.execute(guarded));
         }
-    }
-
-    /** Whether the calling thread is doing work that nobody waits for. */
-    static boolean isInSpareTask() {
-        return IS_SPARE.isBound();
     }
 
     /** Waits for the tasks that it has, and drops any that come later. */

@@ -42,16 +42,10 @@ final class WriteBack {
 
     private final Duration delay;
     private final Device device;
-    private final DirtyPages dirty;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("write-back").factory());
 
     WriteBack(Duration delay, Device device) {
-        this(delay, device, DirtyPages.OF_MACHINE);
-    }
-
-    WriteBack(Duration delay, Device device, DirtyPages dirty) {
-        this.dirty = dirty;
         this.delay = delay;
         this.device = device;
     }
@@ -59,16 +53,6 @@ final class WriteBack {
     /** Looks after a file until it has gone, or has stopped growing. */
     void add(Path file) {
         later(file, 0);
-    }
-
-    /**
-     * Hears from a file's writer that the piece at this position is whole. A big step makes files far faster than one thread writes them
-     * back. So before the kernel steps in, work that nobody waits for writes its own, at the same pace.
-     */
-    void onPiece(Path file, long position) {
-        if (ThreadPool.isInSpareTask() && dirty.areMany()) {
-            restAfter(() -> device.write(file, position));
-        }
     }
 
     /** Returns when the files that were added before have been written, as far as they went. */
