@@ -39,3 +39,11 @@ A program with a voter's options, 640 MB live and one thread, which for 6 s allo
 | --- | --- | --- | --- |
 | before | 106, 2.8; 81, 2.5 | 1,368; 1,376 | 9.0; 9.0 |
 | after | 34, 0.2; 11, 0.1 | 1,736; 1,760 | 10.3; 10.3 |
+
+## Under Lumen
+
+Beside a `COPY` of a million rows, the collectors fell from 3.4 cores to 2.2. The longest pause of a worker fell from 257 ms to 102.
+Touching the pages took 12 CPU seconds, so it saves no CPU: it takes the wait out of the pauses. The nodes ended with 28.8 GB after five statements, against 23.0 after three.
+
+Gateways still paused for up to 161 ms. They grow too slowly to have been given room, and a mixed collection copies up to a tenth of the old generation whatever the growth. So the room is now that tenth and 2 s of growth, from 12 MB a second on.
+What that adds to a steady cluster's memory was not measured. [The whole runs](big-transactions-on-a-full-machine.md) have the rest.
