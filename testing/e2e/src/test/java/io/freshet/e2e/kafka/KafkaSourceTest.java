@@ -207,13 +207,13 @@ class KafkaSourceTest {
             other.send(new ProducerRecord<>("moves", 1, null, bytes("{'n': 0}")))
                     .get();
             payer.beginTransaction();
-            payer.send(new ProducerRecord<>("moves", 0, null, bytes("{'n': 7}")));
+            var _ = payer.send(new ProducerRecord<>("moves", 0, null, bytes("{'n': 7}")));
             payer.commitTransaction();
             eventually(() -> assertThat(trial.sql("TABLE moves")).containsExactly("7"));
 
             payer.beginTransaction();
-            payer.send(new ProducerRecord<>("moves", 0, null, bytes("{'n': -100}")));
-            payer.send(new ProducerRecord<>("moves", 1, null, bytes("{'n': 100}")));
+            var _ = payer.send(new ProducerRecord<>("moves", 0, null, bytes("{'n': -100}")));
+            var _ = payer.send(new ProducerRecord<>("moves", 1, null, bytes("{'n': 100}")));
             payer.commitTransaction();
             eventually(() -> assertThat(trial.sql("TABLE lax.t")).containsExactlyInAnyOrder("7", "-100"));
             for (int connections = 0; connections < 2; connections++) {
@@ -225,8 +225,8 @@ class KafkaSourceTest {
 
             trial.createTopic("fees", 1);
             payer.beginTransaction();
-            payer.send(new ProducerRecord<>("fees", 0, null, bytes("{'n': -1}")));
-            payer.send(new ProducerRecord<>("moves", 1, null, bytes("{}")));
+            var _ = payer.send(new ProducerRecord<>("fees", 0, null, bytes("{'n': -1}")));
+            var _ = payer.send(new ProducerRecord<>("moves", 1, null, bytes("{}")));
             payer.commitTransaction();
             trial.createSource("growing", "");
             trial.sql("CREATE TABLE growing.fees (n int) WITH (topic = 'fees')");
@@ -255,7 +255,7 @@ class KafkaSourceTest {
             payer.initTransactions();
             for (int round = 0; seen.size() < 30 && round < 20_000; round++) {
                 payer.beginTransaction();
-                payer.send(new ProducerRecord<>("transfers", round % 4, null, bytes("{'n': -1}")));
+                var _ = payer.send(new ProducerRecord<>("transfers", round % 4, null, bytes("{'n': -1}")));
                 payer.send(new ProducerRecord<>("transfers", (round + 1) % 4, null, bytes("{'n': 1}")))
                         .get();
                 seen.addAll(KafkaTrial.run(session, "TABLE transfers"));
