@@ -7,4 +7,8 @@ Script: `crash/expiry-of-a-topics-rows-kills-the-workers`. Found by a model test
 **Cause.** A bundle that shrinks to one row is stored as a plain row. `EntryFilter.cut` nulled that row's unread values and left the old bundle whole, so `Projector.addDifference` did not find the row in it.
 0.5.0 nulled only rows of over 200 bytes, and ends likewise with those. Since `b756f4bba` it takes any row.
 
-**Fix.** None yet.
+**Fix.** A change is pushed whole if either of its sides is a bundle. Nulling values inside bundles would also do, and would save bytes, but takes each apart at the replica.
+
+**Tests.** `EntryFilterTest` compares what a reader gets from cut and from whole entries, for random columns of plain rows, narrow rows and bundles. The script is `crash/expiry-of-a-topics-rows-kills-the-workers.py`.
+
+**Cost.** None.

@@ -78,7 +78,7 @@ final class EntryFilter {
                 BitSet read = columns.get(change.tableId());
                 if (read != null
                         && (range.count() == 1 || range.contains(change.key().hash()))) {
-                    cut(change, read, kept);
+                    cut(changes, change, read, kept);
                 }
             }
             start = ends[i];
@@ -87,12 +87,15 @@ final class EntryFilter {
         return kept.toBytes();
     }
 
-    private void cut(Changes change, BitSet read, RowBuilder kept) {
+    private void cut(byte[] data, Changes change, BitSet read, RowBuilder kept) {
         Slice before = change.oldRow();
         Slice after = change.newRow();
-        Slice patch = before != null && after != null && !Bundles.isOne(before) && !Bundles.isOne(after)
-                ? Patches.between(before, after, read, newRow)
-                : null;
+        if ((before != null && Bundles.isOne(before)) || (after != null && Bundles.isOne(after))) {
+            // A bundle may shrink to one plain row, which its reader must find among the old ones.
+            kept.addEncoded(data, change.start(), change.length());
+            return;
+        }
+        Slice patch = before != null && after != null ? Patches.between(before, after, read, newRow) : null;
         if (patch == null || !Patches.changesNothing(patch)) {
             Changes.append(
                     kept,
@@ -104,8 +107,8 @@ final class EntryFilter {
     }
 
     private static @Nullable Slice blank(@Nullable Slice row, BitSet read, RowBuilder scratch) {
-        if (row == null || Bundles.isOne(row)) {
-            return row;
+        if (row == null) {
+            return null;
         }
         scratch.clear();
         int end = row.offset() + row.length();
