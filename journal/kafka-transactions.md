@@ -46,11 +46,12 @@ All of a transaction is in the logs before any marker is. So when the stream com
 ## What it costs
 
 - A source whose producers' transactions keep overlapping stands still until it is given the option. So does one behind a busy producer from before Kafka 4.0, unless that writes to one partition.
-- After a reconnection between cuts, and when a topic joins a source, nobody knows what was taken of the transactions that lie beyond the cut. The source waits until it has passed them all, be they only open.
+- After a reconnection between cuts, and when a topic joins a source, nobody knows what was taken of the transactions that lie beyond the cut. The source waits until it has passed them all, be they only open. For a topic that joins, only its new tables do (`hang/new-table-behind-an-open-transaction-holds-its-source.py`).
   We first forgot the topic that joins, which a model testing the change found (`wrong/new-table-shows-half-a-kafka-transaction.py`).
 - While one committed transaction is held back in part, the whole source waits.
 - A cut after transactional records takes one more round trip, and what arrived since it was read is fetched twice. Topics without transactions pay nothing. This was not timed.
 
 ## What remains
 
-Records that are in no transaction still have no order across partitions, and a one-off query that joins a topic with a database gets the causal promise without asking. A transaction over two sources, or one that was under way when a table began at the end, can show in part.
+Records that are in no transaction still have no order across partitions, and a one-off query that joins a topic with a database gets the causal promise without asking. A transaction over two sources, or one that was under way when a table began at the end, can show in part (`wrong/table-that-starts-at-the-end-keeps-half-a-kafka-transaction.py`).
+To start at a cut that splits nothing, a table would have to read back to the oldest transaction that reaches it, and behind overlapping producers there is none. That was not built.

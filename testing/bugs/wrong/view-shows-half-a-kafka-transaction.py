@@ -4,6 +4,7 @@ Promise: a view shows a real moment of its sources. The guide admits that it "ma
 Steps: a transaction takes 100 from an account in partition 0, and gives it to one in partition 1. Another producer has a transaction open
     in partition 1. In the control it has none.
 Expected: a sum of 0, or no rows; or no answer, while the source says that part of a transaction is held back.
+    Once the other transaction has ended, both records.
 Got: -100, for as long as the other transaction is open.
 Cause: a cut is each partition's last stable offset. See journal/kafka-transactions.md.
 """
@@ -42,4 +43,9 @@ refused = "timeout" in str(got) and "part of a committed one" in str(
     attempt(db, "SELECT waiting_for FROM freshet.sources")
 )
 assert isinstance(got, list) or refused, got
-verdict(got == [(0,)] or refused, f"the sum is {got}")
+# Starting a producer aborts the transaction that was left open under its name.
+transaction("other", "held", {}, "")
+whole = until(lambda: attempt(db, "SELECT n FROM k.held ORDER BY n") == [(-100,), (100,)], 60)
+verdict(
+    (got == [(0,)] or refused) and whole, f"the sum is {got}, and afterwards the rows are {attempt(db, 'TABLE k.held')}"
+)

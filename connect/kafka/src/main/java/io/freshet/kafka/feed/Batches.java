@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the stream's batches: for each {@link Cut} in turn, the records before it. It belongs to its connection's thread. */
@@ -154,7 +155,13 @@ final class Batches {
 
     private void pass(Cut cut) {
         boolean isSpoiled = streams.all().stream().anyMatch(stream -> stream.isWhole() && stream.spoils(cut));
-        boolean isSplit = streams.wholeness.isSplitBy(cut, streams.topics());
+        boolean isSplit = streams.wholeness.isSplitBy(
+                cut,
+                streams.topics(),
+                streams.all().stream()
+                        .filter(TableStream::isWhole)
+                        .map(stream -> stream.topic.name())
+                        .collect(Collectors.toSet()));
         for (Probe probe : cut.probes()) {
             if (isSpoiled || isSplit) {
                 probe.giveUp();

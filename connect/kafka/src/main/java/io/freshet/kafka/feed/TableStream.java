@@ -123,7 +123,7 @@ final class TableStream implements AutoCloseable {
     /** The stream has come to a cut. */
     void onPassed(Cut cut) {
         if (target == null) {
-            isWhole |= !spoils(cut);
+            isWhole |= !spoils(cut) && !wholeness.doubts(topic.name());
             place = holes.levelAt(place, cut.nanos());
             empty = null;
         } else if (cut.endsOf(topic.name()).length > 0 && (target.ends().isEmpty() || isAt(target))) {

@@ -25,6 +25,9 @@ final class Wholeness implements AutoCloseable {
     /** The last offset of those transactions. */
     private final Map<TopicPartition, Long> toPass = new HashMap<>();
 
+    /** Whether enough is known of what lies beyond the last cut. */
+    private boolean isSearched;
+
     private @Nullable Long splitSinceNanos;
     private volatile @Nullable String heldBack;
 
@@ -52,8 +55,20 @@ final class Wholeness implements AutoCloseable {
         return isWaived || !unsearched.isEmpty() || !toPass.isEmpty() || !producers.isEmpty();
     }
 
-    /** The stream has come to this cut. */
-    boolean isSplitBy(Cut cut, List<Brokers.Topic> topics) {
+    /** Whether a new table of this topic may lack the rest of a transaction that other tables have, at the last cut. */
+    boolean doubts(String topic) {
+        return isChecked()
+                && (unsearched.contains(topic)
+                        || toPass.keySet().stream()
+                                .anyMatch(partition -> partition.topic().equals(topic)));
+    }
+
+    /**
+     * The stream has come to this cut.
+     *
+     * @param shown the topics that have a table which can be read. The others only {@linkplain #doubts wait} to become so.
+     */
+    boolean isSplitBy(Cut cut, List<Brokers.Topic> topics, Set<String> shown) {
         String reason = isChecked() && mayHaveParts() ? doubtOf(cut, topics).orElse(null) : null;
         if (reason == null) {
             producers.clear();
@@ -66,7 +81,13 @@ final class Wholeness implements AutoCloseable {
         heldBack = cut.nanos() - since < NOTICE_NANOS
                 ? null
                 : reason + ". To accept parts of transactions, give the source the option transactions 'partial'";
-        return true;
+        boolean isSplit = !isSearched
+                || shown.stream().anyMatch(this::doubts)
+                || producers.restIn(lookahead.shares(), cut).isPresent();
+        if (!isSplit) {
+            producers.clear();
+        }
+        return isSplit;
     }
 
     /** Why no cut has been a frontier for a while, or null. Any thread may ask. */
@@ -87,7 +108,10 @@ final class Wholeness implements AutoCloseable {
     private Optional<String> doubtOf(Cut cut, List<Brokers.Topic> topics) {
         lookahead.moveTo(cut);
         boolean searches = unsearched.stream().anyMatch(cut.ends()::containsKey);
-        if ((searches || restIn(cut).isEmpty()) && !lookahead.read(cut, topics)) {
+        isSearched = (!searches && producers.isEmpty())
+                || (!searches && producers.restIn(lookahead.shares(), cut).isPresent())
+                || lookahead.read(cut, topics);
+        if (!isSearched) {
             return Optional.of("it has yet to find where its topics' transactions end");
         }
         lookahead.shares().forEach((partition, shares) -> {

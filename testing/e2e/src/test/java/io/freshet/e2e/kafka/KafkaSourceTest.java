@@ -233,6 +233,10 @@ class KafkaSourceTest {
             eventually(() -> assertThat(trial.sql("TABLE growing.fees")).containsExactly("-1"));
             trial.sql("CREATE TABLE growing.moves (n int) WITH (topic = 'moves', start = 'latest')");
             trial.awaitState("growing", "streaming", "may hold back part");
+            trial.send("fees", 0, null, "{'n': 5}");
+            assertThat(trial.sql("SET statement_timeout = '20s'", "TABLE growing.fees"))
+                    .containsExactlyInAnyOrder("-1", "5");
+            trial.assertRefused("57014", "timeout", "SET statement_timeout = 500", "TABLE growing.moves");
             trial.sql("DROP SOURCE growing CASCADE");
 
             other.abortTransaction();
