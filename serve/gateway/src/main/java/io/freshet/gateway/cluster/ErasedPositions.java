@@ -72,10 +72,12 @@ final class ErasedPositions {
         BooleanSupplier isAnswered = witnesses.askAgain(source);
         return Futures.repeat(() -> {
             cluster.requireSource(source);
+            // First, so that the lives which are read next are no older than the answer.
+            boolean hasAnswer = isAnswered.getAsBoolean();
             if (isKept(asked, source)) {
                 return Futures.stop();
             }
-            if (isAnswered.getAsBoolean()) {
+            if (hasAnswer) {
                 throw new SqlException(
                         SqlState.SNAPSHOT_TOO_OLD,
                         "freshet.min_frontier names a commit that source \"" + source

@@ -28,16 +28,36 @@ final class FrozenRows {
             SELECT FROM pg_publication_tables WHERE to_regclass(format('%I.%I', schemaname, tablename))
                 IN (TABLE tree UNION SELECT relid FROM root, pg_partition_ancestors(t))""";
 
+    /** With each, whether its key has what its definition lacks: a trigger that is switched off, or a name of a partition's own. */
+    private static final String REFERRERS = TableLayout.TREE + """
+            SELECT conrelid::regclass::text, EXISTS (SELECT FROM pg_trigger WHERE tgconstraint = k.oid AND tgenabled <> 'O')
+                OR EXISTS (SELECT FROM pg_constraint p WHERE p.oid = k.conparentid AND p.conrelid <> k.conrelid AND p.conname <> k.conname)
+            FROM pg_constraint k WHERE contype = 'f' AND confrelid IN (TABLE tree)""";
+
     private static final String LEAVES = TableLayout.TREE
             + "SELECT relid::regclass::text FROM tree JOIN pg_class ON oid = relid WHERE relkind <> 'p'";
 
     private record Observer(String setAside, String putBack) {}
 
+    private record Referrer(String table, boolean isAdjusted) {}
+
     private FrozenRows() {}
 
-    /** Whether nothing comes of truncating it and storing its rows again. A subscriber would lose its own columns. */
+    /**
+     * Whether nothing comes of truncating it and storing its rows again. A subscriber would lose its own columns. It locks the tables that
+     * refer to it, but waits for none, since their writers may be waiting for this one.
+     */
     static boolean suit(TargetTable table, TableSession session) throws SQLException {
-        return session.connection().query(PUBLISHED, _ -> true, table.quoted()).isEmpty();
+        TargetConnection connection = session.connection();
+        List<Referrer> referrers =
+                connection.query(REFERRERS, row -> new Referrer(row.getString(1), row.getBoolean(2)), table.quoted());
+        if (!connection.query(PUBLISHED, _ -> true, table.quoted()).isEmpty()
+                || referrers.stream().anyMatch(Referrer::isAdjusted)) {
+            return false;
+        }
+        return referrers.isEmpty()
+                || connection.attempt(
+                        referrers.stream().map(Referrer::table).collect(joining(", ", "LOCK ", " NOWAIT")));
     }
 
     /**
