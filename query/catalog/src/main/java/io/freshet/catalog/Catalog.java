@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -644,10 +645,19 @@ public final class Catalog {
      * @throws SqlException if a name is taken, an input is gone, or something still depends on what is dropped
      */
     public Catalog apply(List<CatalogChange> changes) {
+        return apply(changes, next -> new Births(next).record(this, changes));
+    }
+
+    /** Like {@link #apply}, for a version that is only looked at. It gets no births, since those ask for rights, which may look at it. */
+    Catalog suppose(List<CatalogChange> changes) {
+        return apply(changes, _ -> {});
+    }
+
+    private Catalog apply(List<CatalogChange> changes, Consumer<Catalog> recordBirths) {
         Catalog next = new Catalog(version + 1, entries());
         new CatalogEdit(next).make(changes);
         new EndedRuns(this, next).record();
-        new Births(next).record(this, changes);
+        recordBirths.accept(next);
         new FormerNames(next).settle(this);
         return next;
     }

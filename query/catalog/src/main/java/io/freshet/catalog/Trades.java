@@ -32,7 +32,7 @@ public final class Trades {
     public Catalog asStated() {
         List<CatalogChange> back =
                 telling().flatMap(trade -> undo(trade).stream()).toList();
-        return back.isEmpty() ? catalog : catalog.apply(back);
+        return back.isEmpty() ? catalog : catalog.suppose(back);
     }
 
     /** The open trades whose two views have each other's ids {@link #asStated as stated}. */
