@@ -152,6 +152,8 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [Idle cores, pauses, and a cluster's first big step](first-big-step.md)
 - [Cheaper big steps, and why placing threads doesn't help](cheaper-big-steps.md)
 - [Computing before the commit](computing-before-the-commit.md)
+- [Big transactions on a full machine](big-transactions-on-a-full-machine.md)
+- [Catching up after three failures, and after every node is killed](catching-up.md)
 
 ## Serving clients
 
@@ -184,6 +186,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [Heaps that stay near their contents](small-heaps.md)
 - [What the files cost, and getting it back](what-the-files-cost.md)
 - [Starting 25 JVMs on two cores](launcher.md)
+- [Room in the heap](room-in-the-heap.md)
 
 ## Many machines and their failures
 
@@ -204,6 +207,9 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [Running on Kubernetes](kubernetes.md)
 - [Backups in a bucket](backups-in-a-bucket.md)
 - [Replaying the logs of earlier releases](replaying-earlier-logs.md)
+- [Losing a primary at twice Lumen](losing-a-primary.md)
+- [One firm's input, and what goes first](one-firms-input.md)
+- [One firm on real machines, again](one-firm-again.md)
 
 ## Testing
 
@@ -216,6 +222,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 - [A quick, steady check](quick-check.md)
 - [Checking a change, and a slice of the fixed bugs](rotating-bug-scripts.md)
 - [Tests that failed by chance](tests-that-failed-by-chance.md)
+- [A driver that is on time](driver-on-time.md)
 
 ## Comparisons
 

@@ -6,4 +6,6 @@ Script: `wrong/good-min-frontier-is-called-erased-after-a-restart`. Found by a m
 
 **Cause, by reading.** `ErasedPositions` looks at a source's lives with no lock, and only then asks whether the primary has answered. A session that meets the answer's arrival on another thread sees the old lives and the new round.
 
-**Fix.** None yet.
+**Fix.** `ErasedPositions` asks whether the primary has answered before it reads the lives.
+
+**Test.** The script, in which none of 400 reads was refused. It is a race, so one run proves little.

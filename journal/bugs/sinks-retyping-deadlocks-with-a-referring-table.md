@@ -9,4 +9,6 @@ If it took longer, the sink was the victim at every try, and its table stayed wi
 
 The key also comes back changed in two ways: triggers of it that were disabled are enabled, and a partition loses its own name for it.
 
-**Fix.** None yet.
+**Fix.** The sink locks the referring tables with `NOWAIT`, and does without the frozen rows if one is in use, or if its key could not be put back as it was. A reader that begins just then finds the table empty, as before.
+
+**Test.** The script.
