@@ -6,4 +6,4 @@ Script: `wrong/mysql-that-crashes-just-after-it-stops-syncing-keeps-lost-rows`. 
 
 **Cause.** `Lineage.JUST_BEFORE` takes a stream that came within 2 s of a crash to have seen the setting. It has seen it only as of its last batch. [The design](../mysql-proof.md#what-is-left) names this window.
 
-**Fix.** None yet.
+**Fix.** No clock excuses a crash: every table with commits that were not taken is copied. [The design](../mysql-proof.md#rows-that-no-log-vouches-for) has the cost. The script is the test.

@@ -6,4 +6,4 @@ Script: `hang/new-table-behind-an-open-transaction-holds-its-source`. Found by a
 
 **Cause.** It is the cost of [doubting a joining topic](new-table-shows-half-a-kafka-transaction.md). `Streams.follow` does that if any table has taken a record of any kind, and the doubt holds back the old tables as well as the new one.
 
-**Fix.** None yet.
+**Fix.** Only the new tables wait. See [the design](../kafka-transactions.md#what-it-costs). The script is the test.

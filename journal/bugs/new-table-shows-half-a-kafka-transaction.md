@@ -6,4 +6,4 @@ Script: `wrong/new-table-shows-half-a-kafka-transaction`. Found by a model testi
 
 **Cause.** `Wholeness` forgets a producer at the first cut that splits nothing among the topics of that time. When a topic joins, `onOtherTopics` doesn't doubt what lies beyond its cut, as a reconnection does.
 
-**Fix.** None yet.
+**Fix.** A new table waits until its source has passed every transaction that lay beyond the cut. See [the design](../kafka-transactions.md#what-it-costs). The script is the test.
