@@ -44,6 +44,17 @@ also covers a zombie, and leaves most big transactions alone. It was not timed a
 
 **The limit.** The leap takes about 19 CPU-seconds, and its profile is flat: no method has over 6%. The steady load and its clients take 15 cores, which leaves 17, so 1.1 s. A replica replays the backlog on one thread in about 1.5 s, side by side with the leap.
 
+### In turn with 0.5.0
+
+On another such machine, with nothing else on it. No answer was wrong, and every run proved the zombie's refusal.
+
+| | `24d312d2` | `2e9f5130` |
+| --- | --- | --- |
+| the checker's figure, s | 23.2 on a busy host, 12.0, 9.9 | **4.5, 4.0, 4.3** |
+| `freshet bench --scenario three-failures`, one run, s | | 3.4. It was void, with a driver that was 12 ms late. |
+
+So the promised 5 s hold, with half a second to spare, and the target is missed.
+
 ### What stands in the way
 
 - **The holder gets 7 cores.** Its threads wait for one for 1.5 times as long as they run, while 6 are idle. [Placing them](cheaper-big-steps.md#a-model-of-the-scheduler) has been tried.
@@ -52,7 +63,10 @@ also covers a zombie, and leaves most big transactions alone. It was not timed a
 
 ## Every node is killed
 
-The target is 15 s. Seconds from the nodes' start, with checkpoints that the lag had left up to 100 s old:
+The target is 15 s, and it is missed. `freshet bench --scenario kill-all` gave 21.5 s at `2e9f5130`, in one quiet run that was void, since its driver was 1.4 s late. It had given 27 at `24d312d2`, on another machine.
+The gateways found every view fresh 16.4 s after the controller's election, and 11.4 s after that of `shipments`' primary.
+
+The checker's runs show where the time goes. Seconds from the nodes' start, with checkpoints that the lag had left up to 100 s old:
 
 | done by | as it is | with a smaller share for all but workers and controllers |
 | --- | --- | --- |
