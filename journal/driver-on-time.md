@@ -42,6 +42,11 @@ What is left is waiting for a core. Linux shares cores between sessions, each no
 
 *The collector* was a wrong guess: its longest pause under load was 12 ms, once, and no allocation stalled.
 
+## What is left
+
+With a lost primary at twice Lumen, one later run was valid at 7.5 ms. Of six on another machine, two were valid and four void, at 14 to 112. Runs with big statements are still void, at 24 and 31 ms:
+their writers' loops run for a quarter of the time, and wait for a core for a third. [On real machines](one-firm-again.md), every driver of three times Lumen was within 4 ms.
+
 ## Doubts that were never settled
 
 A driver looks up commits in doubt through a gateway. It began with the first, even if that was the one that had been cut off, and waited 10 s for the connection before it tried the next. At the end of a run it tried only one,

@@ -77,3 +77,65 @@ which may have added to that. The other two shards sent as many bytes, nearly al
 | Keep stale subscriptions with the returning owner for longer | A third of them were with stand-ins, which would then fetch every view whole. |
 | End subscriptions whose clients have acknowledged nothing for seconds | It would end those of a client whose own network comes back. |
 | **Pace a long recall like a long replay** | Chosen. It costs a subscriber that resumes after more than 100 steps: its history comes 128 KB at a time, with a rest as long as each round trip. |
+
+**Its gain was not timed.** The next run was too far behind for a zone to be cut off.
+
+The zone's loss was not traced to the end. One group's holder was relieved only after 1.1 s, [which has been changed](one-firms-input.md). From 1.5 s on, 12,000 subscribers logged in again at twelve gateways, whose machines were then up to 85% busy.
+
+## Ten times
+
+**It does not hold.** This is 400,000 commits a second, 5,640 views and 120,000 subscribers, on 132 machines of 768 cores, and 60 more for the clients. It is one run of `716c78ae2`, with the changes that became `284c683fb` to `013cc55b6`.
+It was void: seven drivers were on time, and three up to 138 ms late. The latest one's machine lost 45% of its time during the warm-up. The misses are a hundred times as long as that lateness.
+
+| 100 s with no fault, after 4 minutes of load | p50 | p99 | worst |
+| --- | --- | --- | --- |
+| Freshness | 0.48 s | **14.9 s** | **124 s** |
+| Commits of nine drivers | 39 ms | **4.4 s** | **29 s** |
+| Commits of the one on the starved machine | 10.5 s | 19.7 s | 64 s |
+
+The sources took the full rate on average. Loading took 43 s, and filling 132. No fault was tried, and no minute's backlog, since it never worked off that of its cold start.
+
+**Its answers were right.** All 1,090 that were recomputed agreed, 146 of them from all ten records. No frontier went back, and there was no phantom. About 690,000 commits were given up after 5 s and looked up in the log, and none of them was lost, repeated or late.
+
+### Where the time goes
+
+| stage, ms | typical | slowest 1% | worst |
+| --- | --- | --- | --- |
+| moment | 19 | 357 | 357 |
+| gate | 5 | 38 | 177 |
+| compute | 8 | 101 | 7,700 |
+| exchange | 13 | 134 | 5,800 |
+| apply | **38** | **470** | **17,900** |
+| delivery | 3 | 58 | 1,400 |
+
+| role | machines × cores | its cores in all | a machine's busy cores: mean, most | time lost to other guests: mean, worst | MB a second that a machine sent: mean, most | the busiest thread ran |
+| --- | --- | --- | --- | --- | --- | --- |
+| gateways | 54 × 6 | 90 | 3.2, 4.3 | 4, 15% | 55, 70 | |
+| workers | 24 × 8 | 86 | 4.1, **6.7** | 2, 8% | 26, 65 | 72%, merging spilled state |
+| stores | 18 × 4 | 25 | 1.8, 2.7 | 1, 6% | 14, 49 | 59%, a leader's loop |
+| replicas | 18 × 4 | 18 | 1.4, 2.1 | 3, 9% | 23, 30 | |
+| sources | 15 × 6 | 17 | 2.1, 2.7 | 3, 14% | 17, 40 | 40%, a primary's loop |
+
+That is 238 cores, or 4.8 times those of three times Lumen, and the tunnels took 88 more. The cluster's machines were calm, so **the limits are ours**. Replicas pushed the workers 380 MB a second, and workers sent each other 570. One worker was taken for sick, once.
+
+Ninety seconds into the load, eleven of the twelve groups were 0.2 to 0.8 s behind. **One, of 1,160 views, was 3 to 13 s behind**, and the rest followed from it:
+
+| what stands in the way | the measurement |
+| --- | --- |
+| The two groups with most views have four key ranges each, where lighter ones have seven, and their runs share workers. | One worker had a range of both, and used 7.2 of its 8 cores. Three runs of other groups were moved, and neither of these. |
+| Their state spills, and sorting and merging it takes more than computing. | It had 60% of the Java samples on the two busiest workers. The busiest had 5 GB in a heap that could have taken 27. We did not find out which limit made it spill. |
+| A group that is behind takes big steps, and a store voter walks every part of every kept big step once a second, on its loop (`DifferenceKeeper.review`). | That walk and its streams had 17 to 61% of the samples of each voter's loop. Those loops stood still 1,206 times, for 0.3 s at the median. |
+| The late group's holder and standby keep taking its leases from each other. | 35 grants in the 8 minutes. |
+| Then [writers are slowed](../docs/reference/limits.md#writers-that-outrun-the-cluster), and to decide which, each gateway walks the whole catalog once for every late view (`SlowedTables.of`). | That had half of the samples of a gateway's main loop. Those loops stood still 5,600 times, for 0.5 s at the median and **10 s** at worst. |
+| Two gateways were taken for gone again and again, with their tunnels 70 to 75% busy. | 750,000 calls were moved away from those two. |
+
+A few subscribers fell two minutes behind, far more than their group, and **we don't know why**. Their notices named the stores. Calls that move must resume, and a long recall now waits its turn with long replays, so that change is a suspect.
+
+## What to do next
+
+1. Find the slowed tables once for each catalog, and keep count of a store's parts as they come and go. Both walks are plain to see, and neither needs more than one machine.
+2. Give a group key ranges by what it costs, and keep the two dearest groups apart.
+3. Find out why workers with memory to spare spill.
+4. Then try five or six times before ten, and cut off a zone again.
+
+The two runs took 78 and 456 core-hours. Two fifths of the second went before any row was loaded. Starting and trying 223 machines took six minutes, and we lost three more by sending a command to some that were being given up.

@@ -66,9 +66,9 @@ It helps only if one of a group's two runs has calm machines alone. With five or
 
 ## Ten times still misses
 
-[One run on real machines](one-firm-again.md) had all of these changes but the bundles' fix, and 24 workers. No link was full, and no worker was taken for sick. But one group of twelve stayed 3 to 16 s behind, and commits were slowed for it.
+[One run on real machines](one-firm-again.md) had all of these changes but the bundles' fix, and 24 workers. No worker's link was full, and one worker was taken for sick, once. But one group of twelve stayed 3 to 16 s behind, and commits were slowed for it.
 
-- **Our estimate of the bytes was too low.** Replicas pushed about 400 MB a second, and workers sent each other about 900, compressed. There were twice the groups that we had reckoned with, since the views came in several transactions.
+- **Our estimate of the bytes was too low.** Replicas pushed about 400 MB a second, and workers sent each other about 570, compressed. There were twice the groups that we had reckoned with, since the views came in several transactions.
 - **What stands in the way is cores on a few workers.** The two heaviest groups had four ranges each, where lighter ones had seven, and shared three workers. One of those used 7.3 of its 8 cores, and the mean was 4.1.
 - By the code, a run's first width follows from its tables' rows, and it is split only when it alone takes 60% of its workers' cores. One that shares a full worker can't get that much, so it never looks strained.
   It should be judged by what its workers have left. That was not tried.

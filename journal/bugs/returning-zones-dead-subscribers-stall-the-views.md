@@ -11,4 +11,6 @@ History for a mirror that has been away comes at a pace, but a recall came as fa
 
 **Test.** `SubscriptionTest#historyForASubscriberThatWasLongAwayComesOnePieceAtATime`. Without the fix four pieces go at once.
 
+No zone has returned on real machines since, so the gain is not measured.
+
 **Cost.** A subscriber that resumes from more than a few seconds back gets its history more slowly: one piece for every two round trips to the store, where it had up to eight.
