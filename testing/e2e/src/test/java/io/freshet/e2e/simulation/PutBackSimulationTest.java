@@ -69,8 +69,8 @@ class PutBackSimulationTest {
         Set<String> saved = Set.of();
         for (int step = 1; step <= 6; step++) {
             SqlClient writer = connect();
-            String insert = "BEGIN; INSERT INTO a.item VALUES (%d); COMMIT; SHOW freshet.last_commit";
-            rowOfFrontier.put(writer.run(insert.formatted(step)).value(), "" + step);
+            String insert = "BEGIN; INSERT INTO a.item VALUES (" + step + "); COMMIT; SHOW freshet.last_commit";
+            rowOfFrontier.put(writer.run(insert).value(), "" + step);
             rowOfFrontier.put(writer.run("TABLE items; SHOW freshet.frontier").value(), "" + step);
             committed.add("" + step);
             if (step % 3 == 1) {
