@@ -232,6 +232,7 @@ its own time. [The manual](../docs/README.md) describes the present, and has [th
 
 ## Earlier runs
 
+- [Figures of 0.5.0](figures-of-0.5.0.md)
 - [Figures up to release 0.4.0](figures-of-0.4.0.md)
 - [The benchmark at `2abe9e0` and before](earlier-figures.md)
 - [Runs of single features](runs-of-features.md)

@@ -22,7 +22,15 @@ For an open bug, it may be a commit at which the script was listed as open and n
 
 A model that wrote none of the product ran 0.5.0 twice under load, with 58 faults and 235,000 commits in all, and judged its clients' record with a checker of its own.
 That record broke P4 and P19, and no other promise that it covered. Its scripts, and those of the other models that tested, are in [the bugs](../testing/bugs/README.md).
-No such run has been made on the fixed code, so the verdicts below are still those of 0.5.0.
+No such run has been made on the fixed code, so the verdicts below are still those of 0.5.0, but for these:
+
+| Promise | Verdict | Commit | Evidence |
+| --- | --- | --- | --- |
+| P44 | Held | `2e9f5130` | Three runs of the checker's `three-failures` at full size, with every other check of theirs ([catching up](catching-up.md)). |
+| B4, on many machines | Broken | close to `013cc55b` | It held at three times Lumen with no fault, and not at [ten times](one-firm-again.md). |
+| N32 | Broken on purpose | `c5d534b3` | [A replica's log can lose changes](mysql-proof.md#only-the-primarys-log), so it is no longer read. No test of it is left. |
+| N51 | Broken on purpose | `9f9a2470` | An open transaction that holds back part of a committed one [stops its whole source](kafka-transactions.md). |
+| P294 | Broken on purpose | `77ff0e85` | A copy starts again if its table was being written when the primary crashed. |
 
 ## Release 0.5.0
 
