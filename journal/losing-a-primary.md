@@ -83,6 +83,21 @@ On a machine of its own, `958b77a76` (tables on the heap if they fit) in turn wi
 Only the second and third runs before were valid. In the last two after, the driver itself was 70 to 160 ms late in the third and fourth seconds, and we don't know why.
 The first after had a stall of 4 s at another time, and its logs were not kept.
 
+Later, 0.5.0 in turn with `a5d9f936f`, on such a machine. No answer was wrong. **All six runs were void**, with the driver 91 to 300 ms late at p99 for 0.5.0, and 19 to 48 ms now. In four of them the cores waited over 120 s for the host.
+
+| | 0.5.0 | Now |
+| --- | --- | --- |
+| Worst commit in the 7 s after the primary's kill, ms | 2,248, 2,533 and 940. The first two were still rising | 330, 295, 353 |
+| Seconds of about 120 whose commit p99 was over 250 ms | 83, 100, 21 | 4, 7, 7 |
+| Commit p99 of the whole run, ms | 17,851, 10,737, 810 | 184, 228, 344 |
+| Worst commit whose connection never broke, ms | not measured | 651, 669, 1,632 |
+| Freshness p99, ms | 742, 380, 164 | 271, 271, 331 |
+| Cores | 17.0, 17.1, 16.8 | 17.4, 17.1, 17.2 |
+| Proportional memory, GB | 20.4, 20.6, 20.2 | 26.9, 25.9, 26.3 |
+
+From the second that had the kill, the seconds' p99s were 285, 105, 30 and 23; 256, 49, 36 and 34; and 255, 35, 123 and 74. So the third run missed 100 ms in its third second, in which the driver was 115 ms late.
+Its commit of 1.6 s is in none of the run's whole seconds, whose worst took 766 ms, and was not traced. The memory is of all changes since 0.5.0, of which the tables explain 2.5 GB.
+
 **With four times the heap** (`--set java_options.source=-Xmx256m`), one valid run on a quiet machine killed only the primary and then a gateway. The worst commit after the primary's kill took 273 ms.
 The seconds' p99s were 249, 61, 62, 147 and 58. The files were in the page cache, so a disk that must really be read was not tried.
 
@@ -97,7 +112,8 @@ Full Lumen on a quiet machine, one run each. The driver was late in the worst se
 | Growing to five voters | 1,500 to 5,400 | 1,315, before the next change | Fourteen JVMs started at once, and took the cores for 3 s. The groups' elections took 50 ms each. |
 | Each group loses its leader and another voter | 800 | 160, and 425 as all return | |
 
-So `apply` now starts the nodes of one machine three at a time, as a rolling restart does.
+So `apply` now starts the nodes of one machine three at a time, as a rolling restart does. In one run after that, the worst commit took **1,061 ms, which still misses**.
+That run was void, with the driver 522 ms late at p99, and 16 of its 63 seconds had a p99 over 250 ms. The first seven seconds of the growth had at most 642 ms, and the loss of two voters 320. So the change spreads the wait, and its gain is not proved.
 
 ## What stands in the way
 
